@@ -171,3 +171,50 @@ The guess at a subscriber's next step went, and no function in the first five ha
 Records are never forgotten once they have an attempt or a withdrawal, and every site keeps all of them. Steps, reads and subscriptions look a record up by name,
 so the others cost them nothing. But a gateway that took over sent all of them to each site before it looked for news again. By the code, 10,000 records are 400 round trips,
 or 24 s at 60 ms. It now sends the newest first, 500 a round.
+
+## Corner cases
+
+These rare cases complete [Attempts and restarts](../docs/attempts.md) in the manual. They describe the lake as it is now.
+
+**Taking over a step**
+
+- The whole step means every readable field, except those that this attempt saved itself, and at least one key that the step already has, readable or withdrawn. Attempt 0 never replaces a field or takes over a step.
+- Without `stream`, the new fields stay under the name of the readable or withdrawn ones that they replace, as a [correction](../docs/simulations.md#correcting-and-withdrawing) does.
+- A lost field that cannot be compared gives way, and is listed as hidden. A withdrawn field that the attempt does not send [stays withdrawn](../docs/changes.md#reinstating). The receipt lists hidden fields for each site that answered.
+- An attempt may add variables to a step if the step's other fields, readable or withdrawn, are from the same attempt or are unnumbered. Once the attempt has a readable or withdrawn field in the step, only the readable ones count.
+- If an attempt can take over the step anyway, `replace` makes no difference. Otherwise the lake checks that the attempt is not too low, and then saves the fields as unnumbered. With no attempt, `replace` may also add fields in a restarted range.
+
+**Unnumbered fields**
+
+- A lower attempt gets `Conflict` for new bytes with such a field's key, even once the field is withdrawn or has expired.
+- An upload replaces the field, or takes it over unchanged, only if its attempt is not below the run's highest by then.
+- If the field's key already belonged to the highest attempt, so does the field.
+- The highest attempt is the highest that the field's site has heard of. Other sites hear of new steps within a few seconds of the receipt.
+
+**Parts**
+
+- A higher attempt discards only waiting parts that have exactly the same members. Parts whose bytes are unchanged count towards the upload too.
+- If the last part gets `Conflict`, the others go on waiting. A part with new bytes for a higher attempt's step or restarted range gets `Conflict` at once.
+- Once an attempt has saved a member's step at a site, a further part with that member, from the same or a lower attempt, can only repeat saved fields there. The site answers it at once, without waiting for other parts. Only new keys under another stream name begin a step of their own.
+- For a part of attempt 0, an unnumbered field with one of its keys counts as attempt 0's, if the run had no higher attempt when that field was saved.
+
+**Restarts**
+
+- A restart spares a field with the same bytes as a readable field of its own or a higher attempt, at a site that answered the call. The field then belongs to the given attempt.
+- Bytes that the attempt sends only after the restart are a new version. A silent site's equal field is then hidden, since a site applies the restart before it compares the two.
+- Withdrawn and expired fields in the range are marked as superseded too.
+
+**Cuts**
+
+- A refused upload, a dry run and a waiting part do not make a site a known writer. An upload that is saved behind a cut hides nothing later either.
+- If the silent site had just corrected a field, or taken it over, and an attempt sends the earlier bytes again at any site, the two become rivals. That attempt must be at least the takeover's, or above the corrected field's.
+- A field that is lost, or has expired since, is compared by its step's checksum. That shows it to be the same only if the other site has all the fields that were uploaded with it for that time, and it is among the last 1,024 steps of its stream to expire.
+- Each rival keeps its own attempt. An upload that repeats the version of the site that receives it is a replay if it has the key's highest attempt, or has none and is outside every restarted range.
+- A silent site's version does not make a step `unreachable` if it is known to be withdrawn, or hidden by a restart.
+
+**Mixed fields**
+
+- Equal bytes from both sides of a cut count as first saved by the lower attempt, or as unnumbered if either upload was. What counts is how the other field's bytes were first saved, not whose they are now.
+- Uploading a `mixed` field to another site gets `Conflict`, if the upload is unnumbered or its attempt is below the higher one.
+- A site marks its fields as soon as it hears that a higher attempt has saved other keys in their step without seeing them. If the fields turn out not to be `mixed`, or cease to be, the mark goes within seconds, but not while a known writer of the run is silent.
+- A site in maintenance delivers nothing, so an answer has only the marks of the other sites' copies.

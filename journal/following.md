@@ -132,3 +132,20 @@ Probably the source's changes of a step are all told before the target's, where 
 
 Each change went through three objects and its own look-ups. A row of the log is now read at once. For 100,800 steps on an idle VM, three alternating runs of three
 took 4.6 to 5.2 s before, and 3.6 to 3.8 s after. The first release took 1.3 s on another machine, and had no position to encode for each event. The rest is spread thinly over both ends.
+
+## Corner cases
+
+These rare cases complete [Subscriptions](../docs/subscriptions.md) in the manual. They describe the lake as it is now.
+
+- The earliest of the sites' next steps comes first whatever its attempt or stream name. A step that was saved after a later one keeps its turn, unless its site could not know of that one.
+- The steps that one call reinstates come in time order. Operational forecasts come by their start, and then by step.
+- When one call hides both versions of a field, the subscriber gets one `withdrawn`.
+- A version that is gone before the subscription reaches it is announced too, and so is its withdrawal. If it has expired and the subscriber has a version that stays, its event leads to that one. But a subscriber that has a version hears nothing of another that a higher attempt has hidden without hiding the subscriber's.
+- A new subscription to a forgotten run gets nothing by a selector. By the run's name, it gets the steps since the last withdrawal, marked as expired and without dates. The lake keeps a forgotten run's withdrawals until its named cursors have passed them.
+
+Equal bytes are one version, and are compared by their step's checksum if they have expired when the sites reconnect. They count as two versions only in these cases:
+
+- One version has expired, and the two sites saved different sets of fields for that step, or some of the other fields differ.
+- One was saved after the other had expired, by the two sites' clocks.
+- A version was hidden, and the same call did not hide the other.
+- The stream has had 1,024 more expiries since.

@@ -68,3 +68,15 @@ The first was wider than we thought: of three sites, two stopped ones each took 
 
 A rescue that is not proved whole puts the site in a stage of its own, from which each gateway runs the ordinary ending. That ends the latest period that any other site knows, and so also fetches the extensions that were kept for it.
 The price is that a rescued site behind a cut takes no writes without an operator's word. Such a rescue moves the site to format 5 if its nodes read that, since the entry of the upgrade may be lost too.
+
+## Corner cases
+
+These rare cases complete [Maintenance](../docs/maintenance.md) in the manual. They describe the lake as it is now.
+
+- A site that gets the account only after the closing may have missed changes. It uses the account once it has heard a site that uses it, or else all the other sites.
+- A site that is itself in maintenance is given no account until it has returned and the command is repeated. If its gateways run, it does answer a site that holds its steps.
+- If another site is still closed, a returning site also fetches the extensions and cursors that were kept for that site. It needs an answer from a site that has stayed in service, or else from all the rest. Until then, it takes the closed site for silent.
+- A site with over 250,000 fields gives the digests of the runs that changed last, from their latest steps back. It gives none for fields that it cannot read as it closes.
+- An upload of part of a step without digests gets `Unavailable` if it has a key that only closed sites hold. It also does if it has `replace` or an attempt, and no site in service has a copy of the closed site's version. The sites in service judge any other.
+- Copying the folders of the log's holders to new disks looks like a restore from files. So does changing their owner or mode while the nodes are stopped.
+- When a held step is released, the copy that is kept waits in its place: it does not expire, `release` of it gets `Unavailable`, and it gets the extensions that the site hears of.

@@ -109,3 +109,13 @@ Each gateway counts its own answers in a file for each day, so a read writes not
 The first version kept 90 days in memory, and dropped the oldest beyond 300,000 rows. But a row can have thousands of runs, and one analyst could have pushed out every day in silence.
 Memory now has only the last 30 s. A day's room is counted in runs, and a full day says so.
 Counting, timed by itself, takes 18 µs for an answer with one series, 39 µs for three runs of four, and 20 ms for 2,000 runs.
+
+## Corner cases
+
+These rare cases complete [Mirrors](../docs/mirrors.md) in the manual. They describe the lake as it is now.
+
+- A mirror gives its expiry only to runs that it may copy. Ordering it also extends withdrawn fields, unless their step was freed. Later uploads count the expiry from their own call, and a replay does not renew it.
+- A mirror by name also keeps the target's fields whose keys a source serves under that name, whatever name they have at the target. It extends them once, when it would have copied them. If they have expired by then, it copies them.
+- If the target has a different grid file from the source's, `trouble` says so. The mirrors of a site in maintenance are listed, with that as their `trouble`.
+- A user sees a mirror if they are in all its owner's projects, or if it has runs and they may read them all. Otherwise only the target's admins see it, without its selector and runs. Only those who are in all its owner's projects see the cause of its `trouble`.
+- In `usage`, a request's bytes are those before any conversion to another format, and are divided by the runs' numbers of series. A point with `nearest="valid"` can take several requests, and each `result` of a subscriber takes one. A run takes room in a gateway's counts again for each set of runs that it is asked with.

@@ -121,3 +121,24 @@ printed command are new. Holding members and levels to each other stayed too: wi
 A second attempt to shrink it failed too. Completeness and schedules, with what records and declares them, are about 3,180 lines, against the release's 2,128.
 Coverage found no dead rule, and the judge alone (`query/completeness`) is smaller than the release's 1,911 lines. To get the rest under it, `declare`, the receipt's wording, the printed command
 and the replay under `as_of` would all have to go. Splitting the most tangled functions made them plainer, and a little longer.
+
+## Corner cases
+
+These rare cases complete [Schedules](../docs/schedules.md) in the manual. They describe the lake as it is now.
+
+**Declaring and inferring**
+
+- An upload's schedule is no new declaration if it already applies to the upload's dates, or if it was given before and the upload saves nothing new.
+- A schedule that is declared by the name of one operational forecast applies to that forecast's date. It is refused if the run also has forecasts from other times of day.
+- `declare` works for series whose fields are now hidden or have expired. A copy at another site has the schedule of its original.
+- If a restart leaves a variable without an unexpired step at any site, the lake infers its interval anew. An unreachable site that is known to hold the run is assumed to still have such a step.
+
+**What is due**
+
+- In a forecast, a parameter is also due at the steps of the run's other parameters, if those lie between its own first and last step and fit its shortest interval.
+- In a forecast of up to 16 days, a parameter with a fixed period, such as the three-hourly maximum, is not due at the steps after its last.
+- A variable is due even if it has no readable step left. If the request names such a variable, or none of its steps lay in the span, all its former steps are listed as missing.
+- `param=all` is more lenient with such a variable, unless it has a declared schedule or another member delivers that parameter. The variable is not due up to its last expired step, and not at all if a restart hid the last step that it had.
+- A step may be split between two sites, or two stream names. If one part is in the answer and the other has expired, the requested fields of the expired part are due. A constant under another name at the same site does not count as such a part, unless the expired variable has only one step too. Withdrawn fields follow the other rules.
+- If a run has only constants left at the times asked, `param=all` lists the fields that its series have had there.
+- The single step of a fixed surface field, such as orography or the land-sea mask, does not extend the span even with a declared schedule.

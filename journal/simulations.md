@@ -139,3 +139,17 @@ looked too rare to matter, until the simulator showed it in 3 of 375 seeds: a pa
 | An idempotency key on every upload | Chosen. The catalog keeps the steps of the last 10,000 keys, 250 s at 40 commits a second |
 
 It also keeps a retry from undoing a withdrawal or a restart that came between two attempts.
+
+## Corner cases
+
+These rare cases complete [Changing saved runs](../docs/changes.md) in the manual. They describe the lake as it is now.
+
+- If the named fields that have not expired are all superseded or released, `withdraw` gets `NotFound`, unless it has `free` and no `site`. `reinstate` then brings nothing back.
+- If an upload that began after a `withdraw` saves or takes over any step, the withdrawal also spares the fields that this upload sent again unchanged.
+- With `free`, each site frees its part of a step once that part has no readable field. But the step is freed nowhere if that would end a withdrawn field which the call does not name, while any site has a readable field of that step and ensemble member.
+- If another site keeps a readable field of a step and member for longer than any copy of a reinstated field would last, all the reinstated field's copies get that expiry.
+- A correction lasts as long as the field that it replaces even if that was extended while the correction was being saved. While a silent site has yet to confirm that, `release` of the correction gets `Unavailable`.
+- While a site that has had steps of the run is [out of `hosts.yaml`](../docs/operations.md#removing-a-site), a correction succeeds and can be released, but does not expire, since that site may return with a later expiry. The same holds for a correction that the site had yet to confirm. The rest of its step at that site stays with it, and so do the copies that are made of it meanwhile. To delete such a correction, withdraw it with `free`.
+- Attempt 1's withdrawn `msl` stays withdrawn while its step has a new `2t` from attempt 2, but an unnumbered `msl` comes back.
+- For `withdraw(site=)` and `reinstate(site=)`, one rival among the fields that are named for a time is enough, and two withdrawn versions count as rivals. For `reinstate(site=)`, so do the same bytes that were saved separately on both sides of a cut.
+- A copy that is released may itself be lost.
