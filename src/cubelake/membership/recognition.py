@@ -296,6 +296,7 @@ class Recogniser:
                 entries = entries[:: len(entries) // SAMPLED_FIELDS + 1]
                 places = entries[:, [AT_COLUMN, AT_POSITION]].tolist()
                 addresses = [(number, column, position) for column, position in places]
+                node.tried.set()  # A read may wait for every first heartbeat, and this can be one.
                 for entry, digest in zip(entries, await register.digests(addresses), strict=True):
                     if digest:
                         alike.append(entry[DIGEST:].tobytes() == digest)

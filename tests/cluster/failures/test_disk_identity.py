@@ -9,6 +9,7 @@ import pytest
 import cubelake
 from cubelake.gateway.ingest.committing.commit import Terms
 from cubelake.gateway.ingest.upload import Upload
+from tests.cluster.failures.test_restores import refusal
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
 from tests.lake import COPIES, Simulation, eventually, is_mended, volume_files
 
@@ -122,6 +123,30 @@ def test_another_lake_s_disk_is_refused_and_left_as_it_is(make_cluster, other_la
     eventually(lambda: lake.status()["catalog"]["available"])
     assert lake.status()["missing_copies"] == 2
     assert contents(cluster.data(THREE), opened) == before
+
+
+def test_a_gateway_starts_though_a_disk_without_a_label_answers_before_the_shards(
+    make_cluster, unsealed_lake
+):
+    cluster, run, gateway = make_cluster(), RUNS[0], "kestrel-gateway-1"
+    lake = cluster.connect()
+    lake.ingest(run.steps(range(3)))
+    lake.seal()
+    sealed_by = lake.status()["catalog"]["index"]
+    cluster.stop(gateway)
+    cluster.start(gateway)  # It takes a checkpoint, which the next start loads at once.
+    eventually(lambda: lake.status()["catalog"]["checkpoint"] >= sealed_by)
+    cluster.stop(gateway, THREE)
+    cluster.pause(ONE, TWO)
+    put_in(cluster, THREE, unsealed_lake.data(ONE))
+    strip_label(cluster.data(THREE))
+    cluster.start(THREE)
+    cluster.start(gateway, wait=False)
+    eventually(lambda: "waits for" in refusal(cluster))
+    cluster.resume(ONE, TWO)
+    cluster.wait_ready(gateway)
+    assert "another lake" in eventually(lambda: nodes_of(lake)[THREE]["refused"])
+    run.check_readable(lake, range(3))
 
 
 def test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile(
