@@ -13,7 +13,7 @@ from checks.promises import record
 from checks.promises.bugs import BUGS, RULES
 from checks.promises.judge import History, Promise, judge
 from checks.promises.local import add_censuses
-from checks.promises.workload import run_workload
+from checks.promises.workload import fields, run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
 
@@ -63,7 +63,9 @@ def test_never_silently_incomplete(check_with):
     assert RULES[BUGS[ACROSS_A_CUT]] in found
 
 
-def test_exact(check_with):
+def test_exact(check_with, monkeypatch):
+    """Only ecCodes decodes JPEG, and writers draw it too seldom for every short run to have it."""
+    monkeypatch.setattr(fields, "PACKINGS", (*fields.PACKINGS, *["grid_jpeg"] * 30))
     assert (Promise.EXACT, "values differ from ecCodes") in check_with("misround_decoded_fields")
 
 
