@@ -126,3 +126,33 @@ Reading found six tests that took something for granted. None was seen to fail. 
 | A healed link is dialled again within 4 or 8 s | Two in `test_events_across_sites.py` |
 
 Some tests must assert on time or memory. In three runs each, the nearest to their limits were 279 of 400 MiB for two long windows, which hardly varies, and 1.6 to 3.3 of 8 s for the points beside an ensemble's subscribers, which does.
+
+## A hunt by kinds
+
+Almost every full run of 8,500 tests failed one, and seldom the same. We read the newest tests, and ran those with real processes under provocations, at a load of 60 to 140 on 18 cores.
+
+| Provocation | Cases | What it found |
+| --- | --- | --- |
+| Each server keeps its GIL for up to 0.45 s every few seconds, 8% of its calls to threads are up to 0.4 s late, and the scrub runs every 0.4 s | 2,517 | The secret and the racing writers below |
+| The test pauses for up to 5.5 s after some calls, and its client leaves a third of its slower calls for another gateway | About 1,600 | [Bug 4100](bugs/4100-a-first-heartbeat-waits-for-itself.md), the planted bug below, and three new faults of the source that failed every time |
+
+| Test | Why it failed | Cure |
+| --- | --- | --- |
+| `test_in_repair` | Repair puts a shard in place, and then fits its apron. A delay of 0.5 s there gave the same bytes as the failure | The shard must be right at first sight, and the whole file once it is long enough |
+| `test_zones.py` | The scrub can mend an apron before the read that is to miss it. A stall of 0.1 s also sends a read round a sound node | Its lake has no second scrub, and goes round nobody (`tests/hooked.py`). The scrub's test has another lake |
+| `test_every_route.py` | Outsiders get 38 kB of encrypted Zarr tickets, which by their length spell the secret `msl` in one run of eight | Base64 is left out of the search (`plain_text`) |
+| `test_racing_writers_commit_each_step_once` | A client leaves a gateway that stalls for 0.25 s. If its first try was saved, the second says `replayed` | Those clients stay. This may also explain the two such receipts [on 63 machines](time-after-tracks.md) |
+| `test_exact` of the planted bugs | Only JPEG fields show its bug, and writers draw them for one variable in 30. A slow run had none | Its writers draw them for one in four |
+
+Reading found these, none of which was seen to fail.
+
+| Test | Risk | Cure |
+| --- | --- | --- |
+| Those that compare the nodes' counters | Counters come with heartbeats | `total` waits for two fresh ones |
+| MinIO's and the sign-in provider's | Their ports were probed, and bound later | Ports are reserved as the lake's are |
+| `test_the_next_user_finds_nothing_of_the_last` | It sought `1977` in an address with a port | The port is left out |
+| `test_waiting_stripes.py` | It slept 3 s for a job to begin | The gateway says when the job waits |
+| `test_long_histories.py` | One case took up to 375 s of its 600 s | Four tests each add a part of the same history |
+
+Two tests of the simulator still take about 240 s, and up to 375 s on a busy machine. Each is as long as one simulation, whose profile is flat: no function has 4%.
+The one of `snapshots_are_believed` spends 360 of its 400 simulated seconds waiting for a recovery that its bug prevents. Only a shorter wait would make it cheaper.
