@@ -105,6 +105,40 @@ def test_credits_travel_into_results(lake, tmp_path):
         assert found.citation == CREDITS["citation"]
 
 
+def test_credits_travel_from_a_running_model_and_into_text_formats(make_cluster, run_cli, tmp_path):
+    cluster = make_cluster(sites=["orca"], nodes=1, copies=1)
+    lake, steps = cluster.connect(), showers("2031-01-01", **OF_THE_FILE)
+    for at in range(2):
+        with lake.step(set={"model": "samoa"}, schedule="every=1h") as step:
+            step.put(steps.isel(time=[at]))
+    request = {"model": "samoa", "param": "pr", "date": "all", "time": "all"}
+    assert lake.download(request).credits == {"samoa": CREDITS}
+    request["feature"] = {"type": "timeseries", "points": [[-18, 178]]}
+    told = run_cli("extract", cluster, json.dumps(request), "-o", tmp_path / "a.csv").stderr
+    assert "samoa: licence: CC-BY-4.0" in told
+    (name,) = (
+        own["id"]
+        for own in lake.call("GET", "/edr/collections")["collections"]
+        if "samoa" in own["id"]
+    )
+    answer = lake.call("GET", f"/edr/collections/{name}/position?coords=POINT(178%20-18)")
+    assert answer["cubelake:credits"] == {"samoa": CREDITS}
+
+
+def test_an_unstructured_grid_is_found_by_its_place_unless_it_is_private(make_cluster):
+    lake = make_cluster(sites=["orca"], nodes=1, copies=1).connect()
+    for name, east in ("open", 10), ("closed", 100):
+        north, along = np.random.default_rng(east).uniform([40, east], [50, east + 5], (200, 2)).T
+        axes = {"time": xr.date_range("2030", periods=2)}
+        axes["lat"] = "cell", north, {"units": "degrees_north"}
+        axes["lon"] = "cell", along, {"units": "degrees_east"}
+        values = ("time", "cell"), np.ones((2, 200)), {"units": "K"}
+        run = xr.Dataset({"tas": values}, axes, {"source_id": name})
+        lake.ingest(run, project="secret" if name == "closed" else None)
+    for words, names in ("at=45/12", ["closed", "open"]), ("at=-45/12", ["closed"]):
+        assert [one.name for one in lake.simulations(words).simulations] == names
+
+
 def test_a_writer_outranks_the_files_and_only_the_owner_describes(make_cluster, run_cli):
     cluster = make_cluster(sites=["orca", "lynx"])
     lake = cluster.connect("orca")

@@ -1,6 +1,7 @@
 """Results in other units, thresholds with units, percentages, and models in several calendars."""
 
 import json
+import pickle
 import urllib.request
 
 import numpy as np
@@ -186,3 +187,35 @@ def test_stored_months_are_pooled_but_days_are_not(lake):
     for reduce in "daily-mean/model-mean", "monthly-mean/model-mean/yearly-max":
         with pytest.raises(BadRequest, match="needs one calendar"):
             values(lake, ALL | {"param": "tas"}, reduce=reduce)
+
+
+def test_a_view_a_store_and_an_export_take_units(lake, shared_cluster, run_cli, tmp_path):
+    keys, units = ONE | {"param": "tas/pr"}, {"tas": "degC", "pr": "mm/day"}
+    given = "--units", "tas=degC", "--units", "pr=mm/day"
+    run_cli("export", shared_cluster, tmp_path / "a", *map("=".join, keys.items()), *given)
+    view = lake.open_dataset(keys, feature=POINT | {"nearest": "valid"}, units=units)
+    assert view["tas"].mean("time").item() == pytest.approx(TAS.mean() - 273.15)
+    assert view["pr"].max("time").item() == (PR * 86400).max()
+    stores = (opened(keys, feature=POINT, units=units) for opened in (lake.zarr, lake.zarr_url))
+    exported = xr.open_zarr(tmp_path / "a")
+    exported = exported.stack(place=exported["tas"].dims[1:]).isel(place=[CELL])
+    for found in pickle.loads(pickle.dumps(view)), *map(xr.open_zarr, stores), exported:
+        assert {name: found[name].units for name in units} == units
+        assert found["tas"].values.ravel().tolist() == (TAS - 273.15).tolist()
+        assert found["pr"].values.ravel().tolist() == (PR * 86400).tolist()
+    for wrong, cause in ({"tas": "mm"}, "cannot become"), ({"wind": "m/s"}, "names 'wind'"):
+        with pytest.raises(BadRequest, match=cause):
+            lake.zarr_url(keys, units=wrong)
+
+
+def test_a_mask_takes_a_threshold_with_units(lake):
+    def mean(above):
+        mask = ONE | {"param": "tas", "date": "20190101", "above": above}
+        result = lake.extract(
+            ONE | {"param": "tas", "area": "global"}, True, reduce={"area": "mean", "mask": mask}
+        )
+        return result.series()[0].values.tolist()
+
+    assert mean("26.85 degC") == mean(300) != mean(250)
+    with pytest.raises(BadRequest, match="cannot become"):
+        mean("1 mm")

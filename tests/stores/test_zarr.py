@@ -114,6 +114,12 @@ def test_a_run_with_a_gap_or_a_slip_gives_no_store(lake, opened):
             opened(lake, SELECTOR, chunks=chunks)
 
 
+def test_an_address_may_be_asked_for_in_text(lake):
+    order = {"query": {"request": f"expver={RUN.expver}"}, "chunks": "maps"}
+    url = lake.sites[lake.site][0] + lake.call("POST", "/v1/zarr", order)["path"]
+    np.testing.assert_array_equal(xr.open_zarr(url)["2t"], expected(RUN, DAYS))
+
+
 def test_an_address_reads_only_its_selection_and_ends_with_its_token(lake):
     lake.ingest(Simulation("z005").steps([0]), project="p1")
     member = lake.with_token(lake.issue_token("ana", "read", projects=["p1"])["token"])
@@ -140,7 +146,7 @@ def test_an_address_reads_only_its_selection_and_ends_with_its_token(lake):
     assert get(f"{lake.zarr_url(SELECTOR)}/2t/9.9")[1]["X-Error"].startswith("not_found")
 
 
-@pytest.mark.parametrize("fault", ["nodes killed", "site cut off", "expired"])
+@pytest.mark.parametrize("fault", ["nodes killed", "site cut off", "link cut", "expired"])
 def test_a_chunk_that_cannot_be_read_is_never_fill(make_cluster, fault):
     cluster = make_cluster(sites=["kestrel", "orca"], nodes=1, copies=1)
     lake = cluster.connect("kestrel", timeouts=cubelake.Timeouts(retry=1))
@@ -151,6 +157,8 @@ def test_a_chunk_that_cannot_be_read_is_never_fill(make_cluster, fault):
     arrays = [zarr.open_group(one, mode="r")["2t"] for one in stores]
     if fault == "expired":
         eventually(lambda: not lake.status("orca")["catalog"]["live_steps"])
+    elif fault == "link cut":
+        cluster.links.cut("kestrel", "orca")
     else:
         cluster.kill(*cluster.names("orca", "node" if fault == "nodes killed" else None))
     for array, error in zip(arrays, (cubelake.CubelakeError, RuntimeError), strict=True):

@@ -16,7 +16,7 @@ from cubelake.client.inputs.requests import (
     checked_units,
     encode_query,
     schedule_text,
-    view_selector,
+    view_query,
 )
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints, Recipe, target
@@ -214,11 +214,12 @@ class Lake:
         feature: Any = None,
         partial: bool = False,
         as_of: str | None = None,
+        units: Mapping[str, str] | None = None,
     ) -> "xarray.Dataset":
         """A lazy view of a simulation, by its name or a selector, as the lake is now."""
         from cubelake.client.lazy.view import LazyView
 
-        return LazyView(self, selector, feature, partial, as_of).opened(chunks)
+        return LazyView(self, selector, feature, partial, as_of, units).opened(chunks)
 
     @naming_extras("xarray")
     def zarr(
@@ -228,12 +229,13 @@ class Lake:
         chunks: Chunks = "series",
         feature: Any = None,
         as_of: str | None = None,
+        units: Mapping[str, str] | None = None,
     ) -> "Store":
         """A lazy view as a read-only Zarr store. `chunks` is `series`, `maps` or sizes by name."""
         from cubelake.client.stores.layout import ZarrLayout
         from cubelake.client.stores.store import LakeStore
 
-        view = self.open_dataset(selector, feature=feature, as_of=as_of)
+        view = self.open_dataset(selector, feature=feature, as_of=as_of, units=units)
         return LakeStore(ZarrLayout.of(view, chunks))
 
     def zarr_url(
@@ -243,9 +245,10 @@ class Lake:
         chunks: Chunks = "series",
         feature: Any = None,
         as_of: str | None = None,
+        units: Mapping[str, str] | None = None,
     ) -> str:
         """The same store at an address, by which anyone can read just that, for a day."""
-        query = encode_query(view_selector(self, selector), False, feature, as_of=as_of)
+        query = view_query(self, selector, feature, as_of, units)
         order = msgspec.json.encode({"query": msgspec.Raw(query), "chunks": chunks})
 
         def ask(endpoint: Endpoint) -> str:
@@ -264,6 +267,7 @@ class Lake:
         chunks: Chunks | None = None,
         float32: bool = False,
         feature: Any = None,
+        units: Mapping[str, str] | None = None,
         progress: Progress | bool | None = None,
     ) -> "Exported":
         """Write a lazy view to disk as Zarr, in the layout `cf` or `anemoi`. A repeat resumes."""
@@ -271,12 +275,14 @@ class Lake:
 
         if layout not in ("cf", "anemoi") or (layout == "anemoi" and chunks):
             raise BadRequest("the layouts are `cf`, which alone takes `chunks`, and `anemoi`")
-        query = encode_query(view_selector(self, selector), False, feature)
+        query = view_query(self, selector, feature, None, units)
         order = msgspec.json.encode([msgspec.Raw(query), layout, chunks or "maps", float32])
         with reporting(progress, "exporting") as report:
             folder = export.Export(Path(path).expanduser(), order, report)
             if not folder.is_whole:
-                view = self.open_dataset(selector, feature=feature, as_of=folder.snapshot)
+                view = self.open_dataset(
+                    selector, feature=feature, as_of=folder.snapshot, units=units
+                )
                 if layout == "anemoi":
                     anemoi.write_anemoi(folder, view)
                 else:

@@ -31,6 +31,7 @@ from cubelake.gateway.ingest.committing.restoring import Restorer
 from cubelake.gateway.ingest.ingest import Ingest
 from cubelake.gateway.ingest.placing.volumes import Volumes
 from cubelake.gateway.listing.directory import Directory
+from cubelake.gateway.listing.extents import Extents
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.maintenance.absent_catalog import AbsentCatalog
 from cubelake.gateway.maintenance.closing import Closer, only_while_serving
@@ -144,9 +145,10 @@ class Gateway:
         self.admission, self.judge = Admission(), Judge(threads, summaries)
         nearest = Nearest(catalog, gateways, summaries)
         self.coordinator = Shared(routes, threads, self.judge, self.admission, nearest)
-        self.directory = Directory(catalog, routes, threads, summaries)
         self.joint_points = JointPoints(self.coordinator)
         reads = SiteReads(site, section, catalog, reader, settings, threads)
+        extents = Extents(catalog, routes, threads, reads.grid_files)
+        self.directory = Directory(catalog, threads, summaries, extents)
         self.metrics.selections = {"plan": reads.plans.outcomes, "verdict": self.judge.outcomes}
         self._logs, self.crowd = Logs(site, catalog, settings, reader), Crowd()
         self._cursors = Cursors(catalog, gateways, routes)

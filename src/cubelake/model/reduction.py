@@ -28,6 +28,7 @@ class Mask(msgspec.Struct, frozen=True):
 
     selector: dict[str, str]
     thresholds: tuple[Threshold, ...]
+    units: tuple[str, ...] = ()  # of each, if any has some
 
 
 class Stage(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from cubelake.cli.access import lake_options, open_lake
+from cubelake.cli.data.extract import units_option
 from cubelake.cli.display import printable, size_text
 
 
@@ -21,6 +22,7 @@ from cubelake.cli.display import printable, size_text
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     help="A region or points, as for extract.",
 )
+@units_option
 def export(
     lake: str,
     site: str | None,
@@ -30,6 +32,7 @@ def export(
     chunks: str | None,
     float32: bool,
     feature: Path | None,
+    units: dict[str, str],
 ) -> None:
     """Write fields to a Zarr store. Repeat it to resume.
 
@@ -44,6 +47,7 @@ def export(
             chunks=chunks,
             float32=float32,
             feature=feature,
+            units=units,
             progress=sys.stderr.isatty(),
         )
     click.echo(printable(f"{done.path}: {size_text(done.bytes)}, of the snapshot {done.snapshot}"))

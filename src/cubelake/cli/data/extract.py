@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from cubelake.cli.access import lake_options, open_lake
-from cubelake.cli.display import counted, print_table, size_text, warn_missing
+from cubelake.cli.display import counted, print_table, printable, size_text, warn_missing
 from cubelake.cli.options import assignments, partial_option, request_text
 from cubelake.client.results.filling import filling_note
 from cubelake.model.moments import iso_time
@@ -21,6 +21,9 @@ if TYPE_CHECKING:
 SERIES_SHOWN = 40
 as_of_option = click.option("--as-of", metavar="SNAPSHOT", help="Read the lake as it was then.")
 join_option = click.option("--join", metavar="KEY", help="Make one series of its listed values.")
+units_option = click.option(
+    "--units", multiple=True, metavar="PARAM=UNITS", callback=assignments, help="Such as 2t=degC."
+)
 
 
 class OutputPath(click.Path):
@@ -64,9 +67,7 @@ class OutputPath(click.Path):
     help="With valid, each point of --feature takes the nearest cell that has values.",
 )
 @click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
-@click.option(
-    "--units", multiple=True, metavar="PARAM=UNITS", callback=assignments, help="Such as 2t=degC."
-)
+@units_option
 @click.option("--wide", is_flag=True, help="Give a CSV a column for each point or region.")
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=OutputPath(".png", ".svg", ".pdf"), help="Draw a series or a map.")
@@ -124,6 +125,9 @@ def _print_notes(answer: "Result | Download") -> None:
         click.echo(f"Inferred from what is stored, as no schedule declares it: {names}", err=True)
     if answer.unheard:
         click.secho(filling_note(answer), err=True, fg="yellow")
+    for run, credits in answer.credits.items():
+        for name, text in credits.items():
+            click.echo(printable(f"{run}: {name}: {text}"), err=True)
     if answer.snapshot:
         click.echo(f"Snapshot: {answer.snapshot}", err=True)
 

@@ -59,12 +59,20 @@ def checked_units(units: object) -> dict[str, str]:
     return {str(name).strip().lower(): own.strip() for name, own in units.items()}
 
 
-def view_selector(lake: ListsSimulations, selector: RequestLike) -> RequestLike:
+def view_query(
+    lake: ListsSimulations,
+    selector: RequestLike,
+    feature: Any,
+    as_of: str | None,
+    units: object,
+    partial: bool = False,
+) -> bytes:
     """A simulation's name stands for its keys and streams."""
-    if not isinstance(selector, str) or any(mark in selector for mark in "={:"):
-        return selector
-    (simulation,) = lake.simulations(name=selector).simulations
-    return simulation.selector
+    if isinstance(selector, str) and not any(mark in selector for mark in "={:"):
+        (simulation,) = lake.simulations(name=selector).simulations
+        selector = simulation.selector
+    wanted = None if units is None else checked_units(units) or None
+    return encode_query(selector, partial, feature, as_of=as_of, units=wanted)
 
 
 def _as_json(query: Query) -> bytes:

@@ -1,6 +1,6 @@
 """The engine `cubelake` of `xarray.open_dataset`."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import xarray as xr
@@ -23,6 +23,7 @@ class Engine(xr.backends.BackendEntrypoint):
         feature: Any = None,
         partial: bool = False,
         as_of: str | None = None,
+        units: Mapping[str, str] | None = None,
         site: str | None = None,
         token: str | None = None,
         ca: str | None = None,
@@ -32,5 +33,5 @@ class Engine(xr.backends.BackendEntrypoint):
             raise BadRequest('say what to open, as in selector={"model": "icon"}')
         lake = filename_or_obj
         lake = lake if isinstance(lake, Lake) else connect(lake, site, token, ca)
-        dataset = LazyView(lake, selector, feature, partial, as_of).dataset()
+        dataset = LazyView(lake, selector, feature, partial, as_of, units).dataset()
         return dataset.drop_vars(drop_variables or (), errors="ignore")

@@ -50,17 +50,21 @@ class Reader(Protocol):
 class LazySource:
     lake: Reader
     always: dict[str, Any]  # keys of every request, the snapshot among them
+    units: dict[str, str]
 
     def __reduce__(self) -> tuple:
         """A pickle goes to other machines and to disk, so it must not carry the user's rights."""
-        return LazySource, (self.lake.read_only(), self.always)
+        return LazySource, (self.lake.read_only(), self.always, self.units)
 
     def __deepcopy__(self, memo: dict) -> "LazySource":
         return self
 
     def extract(self, keys: dict[str, Any], where: dict[str, Any]) -> Result:
         """Partial, since a request is a cross product and a view need not be one."""
-        return self.lake.extract(Query(keys | where | {"match": "exact"} | self.always, True))
+        result = self.lake.extract(Query(keys | where | {"match": "exact"} | self.always, True))
+        if self.units:
+            result.convert(self.units, is_a_part=True)
+        return result
 
 
 class Timeline(NamedTuple):

@@ -14,7 +14,7 @@ from cubelake.client.export.calendars import decoded
 from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.dataset import cube_of, labelled, slot
 from cubelake.client.export.places import Places, places_of
-from cubelake.client.inputs.requests import encode_query, view_selector
+from cubelake.client.inputs.requests import checked_units, view_query
 from cubelake.client.lazy import grouping  # noqa: F401
 from cubelake.client.lazy.axes import AxisIndex
 from cubelake.client.lazy.chunked import Selectable, Sliceable
@@ -30,6 +30,7 @@ from cubelake.host.extras import naming_extras
 from cubelake.model.reduction import is_of_a_place
 from cubelake.protocol.answer import Cells
 from cubelake.protocol.api import Query
+from cubelake.query import jsonable
 
 _OF_THE_GROUND = ("feature", "area", "grid", "interpolation")
 _SMALLEST_TILE, _MOST_TILES = 32, 768  # cells along its side; tiles in a grid
@@ -39,10 +40,20 @@ _NO_MATCH = "no stored field matches the selector"
 
 class LazyView:
     def __init__(
-        self, lake: Reader, selector: Any, feature: Any, partial: bool, as_of: str | None
+        self,
+        lake: Reader,
+        selector: Any,
+        feature: Any,
+        partial: bool,
+        as_of: str | None,
+        units: Any,
     ) -> None:
-        self._query = encode_query(view_selector(lake, selector), partial, feature, as_of=as_of)
-        asked = msgspec.json.decode(lake.with_valid_cells(self._query)[0])["request"]
+        query = view_query(lake, selector, feature, as_of, units, partial)
+        given = msgspec.json.decode(query, type=Query)
+        given.request = jsonable(given.request) if isinstance(given.request, str) else given.request
+        self._query = msgspec.json.encode(given) if isinstance(selector, Query) else query
+        self._units = checked_units(given.request.pop("units", {}))
+        asked = msgspec.json.decode(lake.with_valid_cells(msgspec.json.encode(given))[0])["request"]
         if "reduce" in asked:
             raise BadRequest("a lazy view has stored fields; `extract` takes `reduce`")
         self._cut = {name: asked.pop(name) for name in _OF_THE_GROUND if name in asked}
@@ -52,9 +63,8 @@ class LazyView:
         self._seen = sha256(repr(listed).encode()).hexdigest()  # It depends on who has asked.
         self._strays: dict[str, list[Missing]] = {}  # the places that are off each grid
         always = {name: asked[name] for name in _OF_EVERY_READ if name in asked}
-        self._source = LazySource(
-            lake, always | ({"as_of": listing.snapshot} if listing.snapshot else {})
-        )
+        always |= {"as_of": listing.snapshot} if listing.snapshot else {}
+        self._source = LazySource(lake, always, self._units)
 
     def __dask_tokenize__(self) -> object:
         return self._query, self._source.always, self._source.lake.sites, self._seen
@@ -127,6 +137,8 @@ class LazyView:
     def _result(self, series: list[Series]) -> Extraction:
         result = Extraction(self._ledger, 0, None, series)
         result.query = self._query
+        if self._units:
+            result.convert(self._units)
         result.missing = [*result.missing, *chain.from_iterable(self._strays.values())]
         return result
 

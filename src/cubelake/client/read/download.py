@@ -40,6 +40,7 @@ class Download:
     filled_in: list[str] = field(default_factory=list)
     request_id: str = field(default="", compare=False)
     timings: dict[str, float] = field(default_factory=dict, compare=False, repr=False)
+    credits: dict[str, dict[str, str]] = field(default_factory=dict)  # by run
 
     @property
     def partial(self) -> bool:
@@ -60,6 +61,7 @@ class GribBytes(bytes):
     filled_in: list[str]
     request_id: str
     timings: dict[str, float]
+    credits: dict[str, dict[str, str]]
 
     @property
     def partial(self) -> bool:
@@ -77,7 +79,7 @@ def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _joined(places)))
     grib.lengths = places[:, LENGTH].tolist()
     grib.missing, grib.snapshot, grib.inferred = end.missing, end.snapshot, end.inferred
-    grib.unheard, grib.filled_in = end.unheard, end.filled_in
+    grib.unheard, grib.filled_in, grib.credits = end.unheard, end.filled_in, end.credits
     grib.request_id, grib.timings = end.request_id, end.timings.seconds()
     return grib
 
@@ -122,8 +124,8 @@ def download_file(
     if is_in_order:
         arrivals.replace(draft)  # Windows renames no file that is open.
     size = int(places[:, LENGTH].sum())
-    marks = end.missing, end.snapshot, end.inferred, end.unheard, end.filled_in
-    return Download(path, len(places), size, *marks, end.request_id, end.timings.seconds())
+    marks = end.missing, end.snapshot, end.inferred, end.unheard, end.filled_in, end.request_id
+    return Download(path, len(places), size, *marks, end.timings.seconds(), end.credits)
 
 
 def _spool(source: ByteSource, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:

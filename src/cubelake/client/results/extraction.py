@@ -126,10 +126,10 @@ class Extraction:
         """One for each variable, grid and statistic, in key order."""
         return list(self._series)
 
-    def convert(self, units: dict[str, str]) -> None:
+    def convert(self, units: dict[str, str], *, is_a_part: bool = False) -> None:
         from cubelake.client.results.converting import in_units
 
-        self._series = in_units(self._series, units, self.partial)
+        self._series = in_units(self._series, units, is_a_part or self.partial)
 
     def fields(self) -> Iterator[Field]:
         """Sorted by variable, then time."""

@@ -81,13 +81,19 @@ class Arrays:
                 save_columns(self._lake, self._site, grid.keys, grid.columns, how, dry_run)
                 self._saved_grids.update([] if dry_run else [uuid])
 
-    def save_credits(self) -> None:
-        """The fields are saved by now, so a failure here is only a warning."""
+    def save_credits(self, told: set[str] | None = None) -> None:
+        """Of the runs not yet `told`. Their fields are saved, so a failure is only a warning."""
+        told = set() if told is None else told
         for run, credits in self._reader.credits.items() if self._reader else ():
+            if run in told:
+                continue
+            told.add(run)
             order = {"simulation": run, "credits": credits, "only_unstated": True}
             try:
                 self._lake.call("POST", "/v1/descriptions", order, self._site)
-            except (NotFound, Forbidden):  # None of it was taken, or it is another writer's run.
+            except NotFound:  # None of it was taken, or its step waits for other parts.
+                told.remove(run)
+            except Forbidden:  # It is another writer's run.
                 pass
             except CubelakeError as error:
                 log.warning("the credits of %s are not saved, so use `describe`: %s", run, error)

@@ -4,7 +4,7 @@ import mmap
 import os
 import threading
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from types import TracebackType
 from typing import Any
 
@@ -34,6 +34,7 @@ class Affinity:
     turn: int
     _stay: int = FIRST_STAY
     _steps_to_wait: int = 0
+    credited: set[str] = field(default_factory=set)  # the runs whose credits it has given
 
     def after_step(self, lighter: str | None, urls: list[str]) -> None:
         """Follows a gateway's advice, ever more slowly."""
@@ -99,6 +100,7 @@ class Step:
             self.receipt.skipped = self._arrays.skipped
             urls = [endpoint.url for endpoint in self._gateways.sites[self._site]]
             self._affinity.after_step(self.receipt.lighter_gateway, urls)
+            self._arrays.save_credits(self._affinity.credited)
         return self.receipt
 
     def __exit__(

@@ -37,7 +37,7 @@ def collection(result: Result, crop: Crop) -> Json:
         "cubelake:inferred": result.inferred,
         "cubelake:unheard": result.unheard,
         "cubelake:filled_in": result.filled_in,
-    }
+    } | ({"cubelake:credits": result.credits} if result.credits else {})
     if not len(result):
         return head | {"coverages": []}
     writer = _Coverages(result)

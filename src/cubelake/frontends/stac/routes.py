@@ -25,7 +25,8 @@ from cubelake.query.parse.valid import read_window
 from cubelake.scheduling.tasks import all_of
 
 routes = web.RouteTableDef()
-MOST_RUNS = 100  # in one answer, since each one's store is opened
+MOST_RUNS, MOST_CATALOGUED = 100, 1000  # in one answer, since each one's store is opened
+MOST_ROWS = 50_000  # of a catalogue. Each has an address of about 600 bytes.
 OPENED_AT_ONCE = 3
 
 
@@ -128,9 +129,10 @@ async def intake_catalogue(request: web.Request) -> web.Response:
         found = await gateway.threads.run(asked.runs_in, survey)
     if not found:
         raise survey.not_found("such run")
-    if len(found) > MOST_RUNS:
+    if len(found) > MOST_CATALOGUED or sum(len(run.params) for run in found) > MOST_ROWS:
         raise TooLarge(
-            f"a catalogue holds {MOST_RUNS} runs, not {len(found):,}: narrow it with `q`"
+            f"a catalogue holds {MOST_CATALOGUED:,} runs and {MOST_ROWS:,} variables, and these"
+            f" {len(found):,} runs are too many: narrow it with `q`"
         )
     note = f". PARTIAL: {', '.join(survey.silent)} may hold more" * bool(survey.silent)
     runs = await _with_stores(request, survey, found)

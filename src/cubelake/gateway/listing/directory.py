@@ -6,7 +6,6 @@ from functools import cache, cached_property
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
-from cubelake.gateway.federation.routes import Routes
 from cubelake.gateway.federation.summaries import StreamSummary, Summaries
 from cubelake.gateway.listing.extents import Extents
 from cubelake.gateway.listing.parts import GroupSteps, RunFacts, VariableGroup, parts_of
@@ -83,11 +82,10 @@ class LiveFields:
 
 class Directory:
     def __init__(
-        self, catalog: Replica, routes: Routes, threads: Threads, summaries: Summaries
+        self, catalog: Replica, threads: Threads, summaries: Summaries, extents: Extents
     ) -> None:
         self._catalog, self._threads = catalog, threads
-        self.extents = Extents(catalog, routes, threads)
-        self._summaries = summaries
+        self._summaries, self.extents = summaries, extents
         self._divided: dict[tuple[str, str], tuple[StreamSummary, list[GroupSteps]]] = {}
         self._shown: dict[str, tuple[object, Simulation]] = {}
 

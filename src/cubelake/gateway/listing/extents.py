@@ -8,9 +8,12 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.federation.routes import Routes
+from cubelake.gateway.reading.gridfiles import GridFiles
+from cubelake.geometry import needs_coordinates
+from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.selection import grids
 from cubelake.geometry.sphere import running_on
-from cubelake.model.field import GridSpec
+from cubelake.model.field import GRID_STREAM_PREFIX, GridSpec
 from cubelake.protocol.simulations import GLOBE, Box
 from cubelake.scheduling.tasks import all_of
 from cubelake.scheduling.threads import Threads
@@ -25,8 +28,10 @@ class FindExtents(Call[dict[str, Box]]):
 
 
 class Extents:
-    def __init__(self, catalog: Replica, routes: Routes, threads: Threads) -> None:
-        self._catalog, self._routes, self._threads = catalog, routes, threads
+    def __init__(
+        self, catalog: Replica, routes: Routes, threads: Threads, files: GridFiles
+    ) -> None:
+        self._catalog, self._routes, self._threads, self._files = catalog, routes, threads, files
         self.known: dict[str, Box] = {}  # by the grid's name, which stands for its cells for good
         self.handlers: Handlers = {FindExtents: self._find}
 
@@ -40,15 +45,24 @@ class Extents:
         await all_of(list(map(ask, by_site)))
 
     async def _find(self, call: FindExtents, body: memoryview) -> dict[str, Box]:
-        held = self._catalog.view.grids
-        specs = [held[name] for name in call.grids if name in held]
-        return {spec.name: await self._threads.run(extent_of, spec) for spec in specs}
+        """Every reader is shown the outcome, so it uses no grid file that some may not see."""
+        view, found = self._catalog.view, {}
+        for spec in filter(None, map(view.grids.get, call.grids)):
+            if not needs_coordinates(spec):
+                found[spec.name] = await self._threads.run(extent_of, spec)
+            elif GRID_STREAM_PREFIX + spec.name not in view.narrowed(()).hidden_grid_files:
+                with self._catalog.pinned(), contextlib.suppress(Unavailable):
+                    if file := await self._files.usable(spec, None, ()):
+                        found[spec.name] = await self._threads.run(
+                            extent_of, spec, file.coordinates
+                        )
+        return found
 
 
-def extent_of(spec: GridSpec) -> Box:
-    """To about a cell. It is the globe if the grid's description does not place its cells."""
+def extent_of(spec: GridSpec, coordinates: Coordinates | None = None) -> Box:
+    """To about a cell."""
     try:
-        if (grid := grids.get(spec)).spans_the_globe:
+        if (grid := grids.get(spec, coordinates)).spans_the_globe:
             return GLOBE
     except BadRequest:
         return GLOBE

@@ -7,6 +7,9 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from cubelake.model.arrays import Buffer, Ints
+from cubelake.model.conversion import threshold_in
+from cubelake.model.meaning import meaning_of
+from cubelake.model.measures import measure_of
 from cubelake.model.reduction import Mask
 from cubelake.protocol.answer import PREFIX, Frame, Messages, decode_header
 from cubelake.reductions.aggregator import hits
@@ -41,9 +44,14 @@ class Collector:
 
 def pack_ranges(message: bytes, mask: Mask) -> bytes:
     """The ranges of cells that meet the mask's thresholds. A missing cell does not."""
-    from cubelake.grib import decode  # ecCodes is slow to load
+    from cubelake.grib import decode, describe  # ecCodes is slow to load
 
-    kept = hits(decode(message), mask.thresholds) == 1
+    thresholds = list(mask.thresholds)
+    for at, ((how, number), units) in enumerate(zip(thresholds, mask.units, strict=False)):
+        variable = describe(message, {}).variable
+        measure = measure_of(variable, meaning_of(variable))
+        thresholds[at] = how, threshold_in(number, units or measure.units, measure, variable)
+    kept = hits(decode(message), tuple(thresholds)) == 1
     edges = np.flatnonzero(np.diff(kept, prepend=False, append=False))
     return zlib.compress(np.diff(edges, prepend=0).astype("<u4").tobytes())
 

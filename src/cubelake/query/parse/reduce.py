@@ -307,12 +307,12 @@ def _mask(raw: Any) -> Mask:
     keys = {name: "/".join(split_items(name, own)) for name, own in given.items()}
     keys = {name: own for name, own in keys.items() if name not in _THRESHOLDS}
     thresholds, units = _thresholds(given)
-    if "param" not in keys or not thresholds or units or keys.keys() & _NOT_KEYS:
+    if "param" not in keys or not thresholds or keys.keys() & _NOT_KEYS:
         raise BadRequest(
-            "reduce: a mask is the keys of one stored field and a threshold without units, as in"
+            "reduce: a mask is the keys of one stored field and a threshold, as in"
             ' {"param": "lsm", "above": 0.5}'
         )
-    return Mask(keys, thresholds)
+    return Mask(keys, thresholds, units)
 
 
 _NOT_KEYS = {"feature", "area", "reduce", "format"}
