@@ -6,9 +6,7 @@ needs no object for each time. Only Gregorian ones are dates as they stand.
 
 import numpy as np
 import xarray as xr
-from numpy.typing import NDArray
 
-from cubelake.client.results.series import Series
 from cubelake.client.results.times import NO_TIME, UNITS, as_cftime
 from cubelake.model.calendars import CALENDAR_KEY, DAY, GREGORIAN, STANDARD, Calendar, calendar_at
 from cubelake.model.field import key_for
@@ -58,14 +56,3 @@ def _calendar_of(dataset: xr.Dataset) -> Calendar:
     if "time" not in dataset.variables:
         return GREGORIAN
     return calendar_at(dataset["time"].values.view(np.int64).max())
-
-
-def period_bounds(series: Series) -> NDArray[np.datetime64] | None:
-    """The period that an accumulation, mean or extreme covers.
-
-    [time, 2] of each field's or reduced period's start and end. None for instants. They count as
-    `Series.seconds` do, and so are dates only if the series is Gregorian.
-    """
-    own = series.reduced.bounds if series.reduced else None
-    own = own or series.meaning.dating.periods(series.moments)
-    return None if own is None else series.as_shown(np.stack(own, axis=1)).astype("M8[s]")

@@ -13,7 +13,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from cubelake.client.export import cf
-from cubelake.client.export.calendars import decoded, encoded, period_bounds
+from cubelake.client.export.calendars import decoded, encoded
 from cubelake.client.export.cube import Cube, KeyAxis, in_one_calendar
 from cubelake.client.export.labels import (
     Tally,
@@ -21,6 +21,7 @@ from cubelake.client.export.labels import (
     credits,
     key_label,
     partial_mark,
+    period_bounds,
     provenance,
     shared_keys,
 )

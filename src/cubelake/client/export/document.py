@@ -6,8 +6,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from cubelake.client.export.calendars import period_bounds
-from cubelake.client.export.labels import Tally, cell_methods, refuse_infinity
+from cubelake.client.export.labels import Tally, cell_methods, period_bounds, refuse_infinity
 from cubelake.client.export.lazy_json import Chained, encoded, write_json
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction

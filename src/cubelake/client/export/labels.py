@@ -4,6 +4,7 @@ from collections.abc import Container, Iterable, Iterator
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from cubelake.client.export.cf import udunits
 from cubelake.client.progress import Progress
@@ -118,3 +119,14 @@ def place_labels(result: Extraction) -> dict[str, list[str]]:
     if result.regions:
         return {"region": result.regions}
     return {name: own for name, own in (("station", result.stations), ("id", result.ids)) if own}
+
+
+def period_bounds(series: Series) -> NDArray[np.datetime64] | None:
+    """The period that an accumulation, mean or extreme covers.
+
+    [time, 2] of each field's or reduced period's start and end. None for instants. They count as
+    `Series.seconds` do, and so are dates only if the series is Gregorian.
+    """
+    own = series.reduced.bounds if series.reduced else None
+    own = own or series.meaning.dating.periods(series.moments)
+    return None if own is None else series.as_shown(np.stack(own, axis=1)).astype("M8[s]")

@@ -11,8 +11,7 @@ from matplotlib.axes import Axes
 from matplotlib.dates import AutoDateLocator, ConciseDateFormatter
 from matplotlib.figure import Figure
 
-from cubelake.client.export.calendars import period_bounds
-from cubelake.client.export.labels import by_quantity, varying_keys
+from cubelake.client.export.labels import by_quantity, period_bounds, varying_keys
 from cubelake.client.export.maps import Spots, draw_cells, draw_points
 from cubelake.client.export.places import patch_of
 from cubelake.client.resources.files import drafting

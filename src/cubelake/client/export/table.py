@@ -6,7 +6,6 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.export.calendars import period_bounds
 from cubelake.client.export.labels import (
     ABSENT,
     Tally,
@@ -15,6 +14,7 @@ from cubelake.client.export.labels import (
     is_forecast,
     key_label,
     partial_mark,
+    period_bounds,
     place_labels,
     provenance,
     shared_keys,
