@@ -82,3 +82,14 @@ Two failed starts used to condemn a directory, so a bad flag put all three aside
 directory catches that, but an older etcd passes the trial and refuses only the real one. So the
 directory also records which etcd last served from it. Without both proofs the member reports an
 obstacle, and the other two go on if they can.
+
+## Corner cases
+
+These rare cases complete [Recovering and moving the catalog](../docs/catalog.md) in the manual. They describe the lake as it is now.
+
+- A full holder that cannot be replaced counts as a missing copy.
+- The reserves lie on the same machines as the holders. They take checkpoints, and changes only while fewer than three other holders sync them promptly.
+- `site resume` goes on even without a machine that has both a holder and an etcd member. If an old disk later returns with changes that the site has since overwritten, the disk stays down and untouched.
+- The site recognises a rescue's found fields. A line of text before each field that may be private makes any other site or lake ask for the project too. ecCodes skips these lines, so what `grib_copy` writes lacks them.
+- After a rescue, a subscriber by name goes on with the other sites that have the run, until this site saves a step or a correction of it. The selector `source=NAME` follows those too.
+- After a rescue, a step that was past its expiry is kept only while some node may have its bytes. If none has, it shows as `expired` within ten seconds of every node being up.

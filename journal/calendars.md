@@ -58,3 +58,10 @@ The Gregorian request makes 1,253 calls after the change, and made 1,195 before.
 - Calendars sorted by name. A statistic of local days over four calendars then had its spans out of order, and gave an empty answer with nothing missing. A test found that before any such run could be saved. They now sort as their times do.
 - cftime was first a plain dependency. That took the plain install to 143 MiB, past its limit, so it is an extra.
 - `--set` can make a statement valid that is not so by itself, but nodes read stored messages without it. A message must now be valid both ways.
+
+## Corner cases
+
+These rare cases complete [Calendars](../docs/calendars.md) in the manual. They describe the lake as it is now.
+
+- `standard` and `proleptic_gregorian` agree from 15 October 1582. So `ingest` gives such files the one of the two that their run has, or else the one that the same model and member have in other experiments, as far as the sites answer. The runs can then be joined.
+- In a listing, the times of a run that is not Gregorian are seconds since 1970 in its own calendar, plus an offset. The offset is 120,000,000 days for `noleap`, and two, three, four and five times that for `all_leap`, `360_day`, `julian` and `standard`.

@@ -44,3 +44,27 @@ took 131 ms for 255,707 cells, after 0.4 s to place the grid once. Points there 
 - The aim of 20 times Polytope's speed is missed on the smallest shapes at nside 64 (11x to 18x over
   two runs), where both sides take mostly fixed overhead. A scalar path for single points would
   save some tens of microseconds and be a second copy of the search, so there is none.
+
+## Corner cases
+
+These rare cases complete [Features](../docs/features.md) in the manual. They describe the lake as it is now.
+
+- Stray lines in a GeometryCollection with a polygon are ignored. A feature without a geometry is an error.
+- A wave model's grid whose polar rows are empty ends half a cell beyond its outermost centres, as a regional grid does. An unstructured grid ends where the nearest cell is further from the point than from its own sixth neighbour.
+- In an interpolation, a pole takes the mean of four cells around it, except that winds keep the last row's values.
+- The sites take the statistics of interpolated values, and send only the results. Only for a finer grid, or for running totals, do the cells of every step travel.
+- The edges in a box mean are parallels, meridians, and the true curved edges of HEALPix. CDO's `remapcon` agrees to rounding on rectangles, but draws HEALPix's edges as great circles. Large boxes come from the [stored block sums](../docs/reductions.md#large-areas), and running totals are subtracted box by box.
+- ecCodes and the lake disagree on the cells of older ECMWF software's reduced Gaussian sub-areas, so those are only stored and downloaded. A sub-area of over 2^23 cells is not compared with ecCodes, and must hold exactly the cells between its edges.
+
+Coordinates differ from those of ecCodes 2.50 in these cases:
+
+| Case | ecCodes | cubelake |
+| --- | --- | --- |
+| Alternating rows, and unusual scanning modes of reduced Gaussian or projected grids | Ignores the order of the values | Follows it |
+| South polar stereographic in GRIB1 | Projects from the north pole | Follows the header's flag |
+| Rotated regular Gaussian | Leaves coordinates rotated | Gives geographic ones |
+| Reduced Gaussian rows that count only a sub-area's cells | Spreads them round the globe | Spreads them over the sub-area |
+| Global reduced latitude-longitude, not from 0° | Treats it as a sub-area | Spreads rows round the globe |
+| HEALPix whose first longitude is not 45° | Refuses | Takes it as 45° |
+| Other rotated grids | Rounds by up to 1e-5° | Keeps float64 |
+| A step that the header must round, such as 1/6° | Adds up the rounded step | Spaces cells evenly |

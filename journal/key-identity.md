@@ -39,3 +39,13 @@ tables seldom state a level, so there a short rule on names stands in.
 - The type of generating process is left out for analyses and forecasts, since it changes along a
   run. An analysis and step 0 can then collide, and ingest refuses the second.
 - Keys follow the installed ecCodes' tables. A parameter that a later version learns gets a new id.
+
+## Corner cases
+
+These rare cases complete [Keys](../docs/keys.md) in the manual. They describe the lake as it is now.
+
+- A MARS key named `site`, `source`, `feature`, `reduce` or `format` gets the prefix `mars`, because requests use those names for other things.
+- A statistic that reaches the last valid day before an `undated` field is refused. A list of dates simply leaves the field out, unless the request reduces by month or longer.
+- The lake takes a period's stated end without asking for NDFD (centre 8). It also does so for periods in months or across forecast runs, if the two ends are within a few days of each other.
+- Some centres' files end with the headerless tail of an older message. Such a tail looks just like a last message whose start was overwritten, which is why the file is refused.
+- An earlier release may have saved a field whose reference value is NaN or infinite. It can be downloaded and copied, but a request for its values or statistics raises `BadGrib`. A partial answer lists it as `lost`, and has the rest.

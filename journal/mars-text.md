@@ -17,3 +17,14 @@ Synonyms apply where values are compared, not where they are stored. Otherwise a
 
 Parsing with metkit itself was not tried: it refuses keys and values outside its tables, which a lake
 of other centres' GRIB is full of, and it fills in defaults.
+
+## Corner cases
+
+These rare cases complete [Requests](../docs/requests.md) in the manual. They describe the lake as it is now.
+
+- When `time` or `step` is left out, every value that the schedule [calls for](../docs/schedules.md#what-is-due) counts as stored.
+- If one field has exactly the keys that a request gives and another has more keys, the request gets the first.
+- `levelist` is ignored for surface fields when `levtype` lists `sfc` or `o2d`. `step=0` and `time=0000` also match fields without those keys.
+- When `valid` spans several forecasts, a step is also missing if one of the requested parameters, levels or members has it and another lacks it, provided that the other writes that step in other forecasts.
+- If a join gives no dates, each run or value that it names must be stored for every model in the answer. If a named run has wholly expired or been withdrawn, its times are reported as missing, unless another of the runs has them.
+- If a request with `only` lists several `levtype`s, any one of them satisfies an alternative. A feature may choose other levels, and then an alternative is due only at those of its own levels that the feature takes.

@@ -78,3 +78,14 @@ Seven of them ran an earlier release. Only the first needs two releases at once,
 | `upgrade_reinstates_replaced_step` | `test_an_upgrade_supersedes_what_a_restart_of_format_2_found_withdrawn` in `tests/simulations/test_reinstating.py` |
 
 The five that had been fixed were run again, and pass. The seventh, `upgrade_refuses_run_that_moved`, passes since [1872](bugs/1872-an-upgrade-misjudges-a-run-that-moved.md) was fixed.
+
+## What each migration converts
+
+[Stored formats](../docs/formats.md#opening-an-older-lake) says how an older lake is opened, and what upkeep does afterwards.
+
+| From format | The migration |
+| --- | --- |
+| 5 or earlier | Marks the attempts' claims that were made until then. They still hide fields at a site that first hears of them later, once it can compare bytes with the uploading site. |
+| 4 or earlier | Gives each saved step its version, and each open run to the writers of its sites. Earlier copies do not record their original, so the lake compares them by their bytes. If a run's output became more frequent at some date, its earlier intervals become declared schedules for their dates. |
+| 3 or earlier | Gives each hidden field its own state. Withdrawn fields that have since been replaced become superseded. |
+| 2 or earlier | Gives each simulation its record, attempts and schedule. |
