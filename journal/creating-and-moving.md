@@ -48,3 +48,12 @@ The cost is that a catalog which is lost just as two machines join, before the n
 
 We kept a revision for each site. With one number, a gateway that missed a new node at another site would answer 503, and gateways of the last release exchange the present structure during an upgrade.
 `LakeConfig.serial` only orders the configs that `federation init` may start from. These options were weighed by reading, and only the chosen ones were built.
+
+## Corner cases
+
+These rare cases complete [Operating a federation](../docs/operations.md) in the manual. They describe the lake as it is now.
+
+- A site that may be created appears as `new site SITE` among the `routes` in `lake.yaml`, until it has been created and deployed again.
+- The entry `written at` among the `routes` lets an operator deploy changes from a `federation` folder that was restored from a backup.
+- A node with several disks that was drained before format 6 must be drained again, for the drain to outlast a rename or a return, or to cover a new disk.
+- If a name has left `hosts.yaml` and returns with an empty disk, that is a new node, and is not drained. If a drained disk gets a new name or mount point and another disk takes its old one, only the first is drained.

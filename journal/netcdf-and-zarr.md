@@ -110,3 +110,30 @@ The points and ingests are three runs of `benchmarks.netcdf --series 2 --points 
 
 - Bounds were taken to have their coordinate's units, as CF demands. xarray writes Zarr stores in which they do not, and the drawn test got periods at every hour of the day. Bounds now keep their own units, and a time outside its bounds is refused.
 - A few Gaussian parallels are even to 0.0001°, and were filed as a regular grid. The Gaussian template is now tried first.
+
+## Corner cases
+
+These rare cases complete [NetCDF and Zarr](../docs/netcdf.md) in the manual. They describe the lake as it is now.
+
+**Values**
+
+- A source looks unfinished if a variable has no value at the last time of an unlimited dimension or of a store. So it does if that time has the cells of the two before it up to some point, and then none. Those times may lie in the call's earlier files.
+- A store's arrays are read as they are, whatever its consolidated metadata say. Only the receipt's list of steps grows in the client's memory.
+- A valid range may be stale, which is why a value outside it refuses the file. These become NaN instead: the variable's `flag_values`, usual fills such as -9999 and 1e20, and an integer type's last eight codes, if the range ends an eighth of the type below them. A minimum above its maximum is no range. `valid_range=mask` does as netCDF4 does, and sets no key.
+- Codes have the units `flag table`. If all of a variable's `flag_values` lie outside its range, they are missing values and not codes, in a store or Dataset too. A name that calls a variable a fraction of a type does not make it a code.
+- `kg kg-1` and `kg/kg` are the same units. Requests need not name the key `restated`.
+
+**Time**
+
+- An instant that names another coordinate with the standard name `time` is dated by that. It is refused if that lies outside the dimension's bounds, or more than a step from a dimension without bounds. Times in float32 are taken for the round times that they stand for.
+- Fields that differ only in `timeoffset` make one series, and `series.keys()` has each one's own. A statistic of such a series is dated by the periods' starts. `reinstate` also gets `Conflict` if any site that answers has the period with another time.
+- Bounds that end at the last sample, as CDO's do, give whole months or years if most of a file's periods, and at least two, lack the same step. Other such bounds need `timespan`, and so does a first period that begins minutes early. The bounds then choose each period, and the file is refused if they contradict the length. A first period of no length is skipped.
+- Values without a method are monthly means if their bounds are months and their times lie mid-month.
+- A sum without bounds is taken for a running total if it grows in nearly all cells at over 12 steps of one call, and at over twice as many as those at which it falls. Two steps are enough if no cell falls, and cells of many different values stay as they were while others grow. A single step cannot show it, nor can a few in which the rain never stops or a flux changes its sign.
+- A lead without the two forecast coordinates is refused, even a scalar one, unless a coordinate has the standard name `time`.
+
+**Grids**
+
+- Degrees may count southwards or westwards. Under a rotated pole, axes are rotated if they are called `rlat` and `rlon`, and otherwise need standard names.
+- Corners may come in any order. A cell with a corner far from its centre takes its area from the spacing of the centres, with a warning. If the cells lie in no rows and columns, the file is refused instead.
+- On rows and columns, stated areas are refused if they are 10 times those of the spacing, or 100,000 times smaller, as with wrong units. An area mean or sum is refused if a grid file's areas add up to over 1.1 Earths.

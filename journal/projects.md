@@ -47,3 +47,23 @@ for 28 days and then expires as much as it takes would be called full, and the c
 sealing. So the catalog keeps a week of bytes ingested, by hour and by lifetime. Growth after time t is each
 rate times the lesser of t and its lifetime, less what is known to expire by then. The error is within 1% on
 steady synthetic intake. It has not been tried against a real site's history.
+
+## Corner cases
+
+These rare cases complete [Security](../docs/security.md) in the manual. They describe the lake as it is now.
+
+**Uploads that give no project**
+
+- An upload needs no project during a cut if its site has the run in a project or has heard so. Nor does it if the run is open, and either every site has agreed to that, as they do when it begins with all in touch, or each unreachable site is known to hold it.
+- A lake without projects refuses nothing of this kind, except at a site that is new, or whose nodes have all stopped, and that has not heard from each other site since. After a stop, one site that is in service and kept running is enough.
+- Any writer can repeat an open run's schedule. A writer can also give that schedule to a variable that it is the first to save, while all the run's sites answer.
+- An open run that two subjects began loses its owner once the sites are in touch. Both can still add to it.
+
+**Earlier formats**
+
+- `token list` lacks tokens from before format 3.
+- Tokens from before format 5 do not name their issuer. So revoking anyone who may have been an admin ends all of those that they could have issued, except the folder's. That is `admin`, an admin whom `list` shows or has shown in format 6, the issuer of a token that it shows, and a subject whose tokens have all expired. `revoke` prints the ones that it knows.
+- An open run from before format 5 belongs to the writers of the sites that had it then.
+- Before format 7, an upload that gave no project during a cut was saved without one. Only people in all of the writer's projects can read those steps, and the run takes no upload, restart or schedule until the lake knows whose it is. It finds that out within seconds once every site answers, unless the run was new and its writer was in several projects. That writer must send one of the steps to the same site again, with the `project`. Meanwhile an answer with the run's other part is partial, and its subscribers and mirrors wait.
+
+After `admin` is revoked, a gateway that `revoke` could not reach accepts only a folder's token that was deployed to unreached machines alone.
