@@ -3,6 +3,7 @@
 A file for each design decision: the problem, the options with their measurements, and what failed.
 Figures here date from the decision. Current ones are in [docs](../README.md#documentation).
 Where a later decision replaced all or part of one, its row says so in bold.
+A section called "Corner cases" is the exception: it completes a page of the manual, and is kept current with it.
 
 [`bugs/`](bugs) has a file for each bug that testers have found: how it showed, its cause, its fix, what that cost, and its tests. Many came from [the reference model](../checks/histories/README.md).
 The files named `limit-` argue why something has no fix. [What the fixes cost](cost-of-the-fixes.md) times them together.

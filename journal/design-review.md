@@ -83,7 +83,7 @@ by how the header rounds a latitude. Neither reading can be proved, so both case
 | Compare each new sub-area with ecCodes at ingest | Kept. Of 1,000 fresh areas, 700 agree, 300 are refused and none differs. All 379 cut by today's rule agree. It took 1.3 s and 670 MB for 6.4M cells, and 6.4 s and 2.5 GB for 25.6M, hence the limit. |
 | A rule for Greenwich, from the stored description | Kept too, as it reaches what is stored already. |
 | The verdict beside the name, so that replays stay replays | Failed in the upgrade trial: the catalog keeps a name's first description, so a disputed field passed under an older one. |
-| Compare every kind of grid | Not built. The others have one reading, in which the generator found nothing, and [ecCodes errs](../docs/features.md#grids) on several. |
+| Compare every kind of grid | Not built. The others have one reading, in which the generator found nothing, and [ecCodes errs](geometry.md#corner-cases) on several. |
 
 Twenty-one kinds of field were then stored by 304b76e and opened by the new code. All were listed and
 downloaded whole. Seven become twins when sent again, which the changelog had not said. An older GRIB1

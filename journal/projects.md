@@ -65,5 +65,3 @@ These rare cases complete [Security](../docs/security.md) in the manual. They de
 - Tokens from before format 5 do not name their issuer. So revoking anyone who may have been an admin ends all of those that they could have issued, except the folder's. That is `admin`, an admin whom `list` shows or has shown in format 6, the issuer of a token that it shows, and a subject whose tokens have all expired. `revoke` prints the ones that it knows.
 - An open run from before format 5 belongs to the writers of the sites that had it then.
 - Before format 7, an upload that gave no project during a cut was saved without one. Only people in all of the writer's projects can read those steps, and the run takes no upload, restart or schedule until the lake knows whose it is. It finds that out within seconds once every site answers, unless the run was new and its writer was in several projects. That writer must send one of the steps to the same site again, with the `project`. Meanwhile an answer with the run's other part is partial, and its subscribers and mirrors wait.
-
-After `admin` is revoked, a gateway that `revoke` could not reach accepts only a folder's token that was deployed to unreached machines alone.
