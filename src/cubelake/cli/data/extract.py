@@ -11,7 +11,7 @@ import click
 from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, printable, size_text, warn_missing
 from cubelake.cli.options import assignments, partial_option, request_text
-from cubelake.client.results.filling import filling_note
+from cubelake.client.results.marks import filling_note
 from cubelake.model.moments import iso_time
 from cubelake.protocol.api import Cost
 

@@ -12,7 +12,7 @@ from cubelake.client.export.labels import place_labels
 from cubelake.client.export.table import Block, Kind, RowTable
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
-from cubelake.client.results.filling import filling_marks
+from cubelake.client.results.marks import filling_marks
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.times import as_text
 from cubelake.errors import BadRequest

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from cubelake.client.export.cf import udunits
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
-from cubelake.client.results.filling import filling_marks
+from cubelake.client.results.marks import filling_marks
 from cubelake.client.results.series import Series
 from cubelake.client.results.statistics import METHODS
 from cubelake.errors import BadRequest

@@ -16,7 +16,7 @@ from cubelake.client.export.maps import Spots, draw_cells, draw_points
 from cubelake.client.export.places import patch_of
 from cubelake.client.resources.files import drafting
 from cubelake.client.results.extraction import Extraction
-from cubelake.client.results.filling import filling_note
+from cubelake.client.results.marks import filling_note
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
 from cubelake.client.results.times import are_gregorian

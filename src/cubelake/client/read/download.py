@@ -3,7 +3,7 @@
 import io
 import os
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
@@ -12,8 +12,8 @@ import numpy as np
 from cubelake.client.progress import Progress
 from cubelake.client.read.frames import ByteSource, FrameReader
 from cubelake.client.resources.files import drafting
-from cubelake.client.results.filling import filling_note
 from cubelake.client.results.ledger import Ledger
+from cubelake.client.results.marks import Marked, filling_note
 from cubelake.client.results.series import merge
 from cubelake.errors import CubelakeError, Missing
 from cubelake.model.arrays import Ints
@@ -26,46 +26,23 @@ MISSING_SUFFIX, FILLED_IN_SUFFIX = ".missing.txt", ".filled-in.txt"
 INFERRED_SUFFIX = ".inferred.txt"
 
 
-@dataclass(frozen=True)
-class Download:
+@dataclass
+class Download(Marked):
     """What was written to a file."""
 
     path: Path
     fields: int
     bytes: int
     missing: list[Missing]
-    snapshot: str | None = None
-    inferred: list[str] = field(default_factory=list)
-    unheard: list[str] = field(default_factory=list)
-    filled_in: list[str] = field(default_factory=list)
-    request_id: str = field(default="", compare=False)
-    timings: dict[str, float] = field(default_factory=dict, compare=False, repr=False)
-    credits: dict[str, dict[str, str]] = field(default_factory=dict)  # by run
-
-    @property
-    def partial(self) -> bool:
-        return bool(self.missing)
 
     def __fspath__(self) -> str:
         return os.fspath(self.path)
 
 
-class GribBytes(bytes):
+class GribBytes(bytes, Marked):
     """Messages end to end, as bytes that also carry the partial mark."""
 
     lengths: list[int]
-    missing: list[Missing]
-    snapshot: str | None
-    inferred: list[str]
-    unheard: list[str]
-    filled_in: list[str]
-    request_id: str
-    timings: dict[str, float]
-    credits: dict[str, dict[str, str]]
-
-    @property
-    def partial(self) -> bool:
-        return bool(self.missing)
 
     def messages(self) -> list[bytes]:
         stream = io.BytesIO(self)
@@ -78,10 +55,7 @@ def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     arrived = spool.getbuffer()
     grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _joined(places)))
     grib.lengths = places[:, LENGTH].tolist()
-    grib.missing, grib.snapshot, grib.inferred = end.missing, end.snapshot, end.inferred
-    grib.unheard, grib.filled_in, grib.credits = end.unheard, end.filled_in, end.credits
-    grib.request_id, grib.timings = end.request_id, end.timings.seconds()
-    return grib
+    return grib.marked(end)
 
 
 def save_download(path: Path, write: Callable[[Path], Download]) -> Download:
@@ -124,8 +98,7 @@ def download_file(
     if is_in_order:
         arrivals.replace(draft)  # Windows renames no file that is open.
     size = int(places[:, LENGTH].sum())
-    marks = end.missing, end.snapshot, end.inferred, end.unheard, end.filled_in, end.request_id
-    return Download(path, len(places), size, *marks, end.timings.seconds(), end.credits)
+    return Download(path, len(places), size, end.missing).marked(end)
 
 
 def _spool(source: ByteSource, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake.client.results.ledger import Ledger
+from cubelake.client.results.marks import Marked
 from cubelake.client.results.series import merge
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.model.arrays import distinct
@@ -55,7 +56,7 @@ class FrameReader:
         return buffer
 
 
-class Keys(Iterator[dict[str, str]]):
+class Keys(Iterator[dict[str, str]], Marked):
     """Stored keys in key order. They travel as ranges, and are spelled out one at a time."""
 
     def __init__(self, source: ByteSource) -> None:
@@ -67,11 +68,7 @@ class Keys(Iterator[dict[str, str]]):
                 ledger.close(frame, expect_rows=False)
         self.ledger = ledger
         self.streams = ledger.streams
-        self.missing = ledger.end.missing
-        self.snapshot = ledger.end.snapshot
-        self.inferred = ledger.end.inferred
-        self.request_id, self.timings = ledger.end.request_id, ledger.end.timings.seconds()
-        self.partial = bool(self.missing)
+        self.marked(ledger.end)
         self._series = merge(ledger.fragments())
         self._keys = (key for series in self._series for key in series.keys())  # noqa: SIM118
 

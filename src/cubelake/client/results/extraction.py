@@ -7,8 +7,9 @@ import msgspec
 import numpy as np
 
 from cubelake.client.results.ledger import Ledger
+from cubelake.client.results.marks import Marked
 from cubelake.client.results.series import Field, Series, merge
-from cubelake.errors import BadRequest, CubelakeError, Missing
+from cubelake.errors import BadRequest, CubelakeError
 from cubelake.model.arrays import Floats
 from cubelake.model.caching import cached_property
 from cubelake.protocol.answer import Basis
@@ -17,7 +18,7 @@ if TYPE_CHECKING:
     from cubelake.geometry import Feature, Trajectory
 
 
-class Extraction:
+class Extraction(Marked):
     def __init__(
         self,
         ledger: Ledger,
@@ -28,30 +29,15 @@ class Extraction:
         self._ledger = ledger
         if reduced is not None:
             self._series = reduced
-        self.missing: list[Missing] = ledger.end.missing
-        self.snapshot = ledger.end.snapshot  # with `as_of`, the same request gets the same answer
-        self.inferred = ledger.end.inferred  # the keys whose due values no writer declared
-        self.unheard = ledger.end.unheard  # the sites that it went without
-        self.filled_in = ledger.end.filled_in  # the left-out keys, if there are such sites
-        self.credits = ledger.end.credits  # by run: its title, institution, licence and citation
+        self.marked(ledger.end)
         self.bytes_moved = bytes_moved  # from the gateway to this client
         self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
         self.site_bytes = ledger.end.site_bytes  # between sites
         self.read_bytes = ledger.end.read_bytes  # by storage nodes
-        self.request_id = ledger.end.request_id  # under which the lake has logged it
         self.basis: Basis | None = None  # of a reduction: what the gateway knew of each site
         self.seconds = 0.0
         self.memory_limit = memory_limit
         self.query = b'{"request": {}}'  # the JSON that was sent
-
-    @property
-    def partial(self) -> bool:
-        return bool(self.missing)
-
-    @cached_property
-    def timings(self) -> dict[str, float]:
-        """The lake's seconds by phase. A site's phases are named SITE.PHASE."""
-        return self._ledger.end.timings.seconds()
 
     @property
     def last_site(self) -> str | None:
