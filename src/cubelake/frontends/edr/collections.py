@@ -6,7 +6,9 @@ OWSLib cannot send MARS keys, so a collection's id stands for all but those that
 import functools
 import re
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import Any
 
 import xxhash
@@ -68,9 +70,6 @@ class Listed:
     survey: LiveFields
     collections: dict[str, Collection]
 
-    def of_run(self, name: str) -> list[str]:
-        return [id for id, own in self.collections.items() if own.parts[0].simulation == name]
-
     def find(self, id: str) -> Collection:
         if id not in self.collections:
             raise self.survey.not_found(f"collection named {id[:200]!r}")
@@ -84,7 +83,8 @@ class Collections:
 
     async def list(self, projects: Projects) -> Listed:
         survey = await self._gateway.directory.survey(projects)
-        self._known[projects] = known = await self._gateway.threads.run(_gather, survey)
+        parts = chain.from_iterable(survey.simulations.values())
+        self._known[projects] = known = await self._gateway.threads.run(_gather, parts)
         return Listed(survey, known)
 
     async def for_query(self, id: str, partial: bool, projects: Projects) -> Collection:
@@ -100,9 +100,20 @@ class Collections:
         return listed.find(id)
 
 
-def _gather(survey: LiveFields) -> dict[str, Collection]:
+def ids_by_run(survey: LiveFields, runs: list[str]) -> dict[str, list[str]]:
+    """An id begins with its run's default name, so only names that begin alike can vie for one."""
+    stems = tuple({part.group.name for run in runs for part in survey.simulations[run]})
+    starts = {stem[:length] for stem in stems for length in range(len(stem))}
+    parts = chain.from_iterable(survey.simulations.values())
+    found = _gather(p for p in parts if p.group.name in starts or p.group.name.startswith(stems))
+    return {
+        run: [id for id, own in found.items() if own.parts[0].simulation == run] for run in runs
+    }
+
+
+def _gather(parts: Iterable[GroupSteps]) -> dict[str, Collection]:
     found: dict[tuple, Collection] = {}
-    for part in (part for parts in survey.simulations.values() for part in parts):
+    for part in parts:
         for own in _collections_of(part.group):
             name, keys = "_".join([own.id, *part.run.values()]), own.keys | part.run
             identity = name, tuple(sorted(keys.items())), own.axes

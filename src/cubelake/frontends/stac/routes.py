@@ -5,6 +5,7 @@ Their readers send no token with an asset, so each Zarr asset is an address that
 
 import asyncio
 import functools
+from collections.abc import Callable
 from typing import Annotated, Literal
 
 import msgspec
@@ -12,8 +13,8 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, TooLarge
 from cubelake.frontends.delivery import caller, projects_of
+from cubelake.frontends.edr.collections import ids_by_run
 from cubelake.frontends.edr.queries import read_box, valid_times
-from cubelake.frontends.edr.routes import COLLECTIONS
 from cubelake.frontends.stac import documents
 from cubelake.frontends.stac.documents import Json, Store
 from cubelake.frontends.zarr.routes import address_of, describe_store
@@ -88,45 +89,32 @@ async def conformance(request: web.Request) -> web.Response:
 
 @routes.get("/stac/collections")
 async def collections(request: web.Request) -> web.Response:
-    subject, gateway = caller(request)[0], request.app[GATEWAY]
     page = read_query(request, Page)
-    async with gateway.admission.surveying(subject):
-        listed = await request.app[COLLECTIONS].list(projects_of(request))
-        found = await gateway.threads.run(page.runs_in, listed.survey)
+    survey, found = await _surveyed(request, page.runs_in)
     later = [run for run in found if run.name > page.after]
     shown = later[: min(page.limit, MOST_RUNS)]
     links = [documents.link(str(request.url), "self")]
     links.append(documents.link(f"{_origin(request)}/stac", "root"))
     if len(later) > len(shown):
         links.append(documents.link(str(request.url.update_query(after=shown[-1].name)), "next"))
-    described = [
-        documents.collection(_origin(request), run, stores, listed.of_run(run.name))
-        for run, stores in await _with_stores(request, listed.survey, shown)
-    ]
+    described = await _collections(request, survey, shown)
     counts = {"numberMatched": len(found), "numberReturned": len(shown)}
-    return _marked({"collections": described, "links": links} | counts, listed.survey)
+    return _marked({"collections": described, "links": links} | counts, survey)
 
 
 @routes.get("/stac/collections/{id}")
 async def collection(request: web.Request) -> web.Response:
-    subject, gateway = caller(request)[0], request.app[GATEWAY]
     if request.query:
         raise BadRequest("a collection takes no parameters")
-    async with gateway.admission.surveying(subject):
-        listed = await request.app[COLLECTIONS].list(projects_of(request))
-        found = await gateway.threads.run(listed.survey.one, request.match_info["id"])
-    [(run, stores)] = await _with_stores(request, listed.survey, found.simulations)
-    described = documents.collection(_origin(request), run, stores, listed.of_run(run.name))
-    return _marked(described, listed.survey)
+    name = request.match_info["id"]
+    survey, found = await _surveyed(request, lambda survey: survey.one(name).simulations)
+    return _marked((await _collections(request, survey, found))[0], survey)
 
 
 @routes.get("/intake.json")
 async def intake_catalogue(request: web.Request) -> web.Response:
-    subject, gateway = caller(request)[0], request.app[GATEWAY]
     asked = read_query(request, Catalogue)
-    async with gateway.admission.surveying(subject):
-        survey = await gateway.directory.survey(projects_of(request))
-        found = await gateway.threads.run(asked.runs_in, survey)
+    survey, found = await _surveyed(request, asked.runs_in)
     if not found:
         raise survey.not_found("such run")
     if len(found) > MOST_CATALOGUED or sum(len(run.params) for run in found) > MOST_ROWS:
@@ -139,6 +127,25 @@ async def intake_catalogue(request: web.Request) -> web.Response:
     response = _marked(documents.esm_catalogue(runs, asked.chunks, note), survey)
     response.enable_chunked_encoding()  # fsspec would cut it to the length of an earlier answer.
     return response
+
+
+async def _surveyed(
+    request: web.Request, choose: Callable[[LiveFields], list[Simulation]]
+) -> tuple[LiveFields, list[Simulation]]:
+    gateway = request.app[GATEWAY]
+    async with gateway.admission.surveying(caller(request)[0]):
+        survey = await gateway.directory.survey(projects_of(request))
+        return survey, await gateway.threads.run(choose, survey)
+
+
+async def _collections(
+    request: web.Request, survey: LiveFields, runs: list[Simulation]
+) -> list[Json]:
+    ids = await request.app[GATEWAY].threads.run(ids_by_run, survey, [run.name for run in runs])
+    return [
+        documents.collection(_origin(request), run, stores, ids[run.name])
+        for run, stores in await _with_stores(request, survey, runs)
+    ]
 
 
 async def _with_stores(
