@@ -225,7 +225,7 @@ class Fanout:
     async def _until_stuck(self, sent: Sent) -> list[NodeLink]:
         """The disks that a hedge should go round, or none if the reply came first."""
         waits = self._waits
-        await until_all_end([sent.reply], sent.began + sent.first_look - runtime().monotonic())
+        await self._until_late(sent)
         while not sent.reply.done():
             if self._is_quicker_elsewhere(sent):
                 waits.inquire(next(iter(sent.parts)), at_once=True)  # No read need find that out.
@@ -247,15 +247,28 @@ class Fanout:
             await until_all_end([sent.reply], waits.look_every())
         return []
 
+    async def _until_late(self, sent: Sent) -> None:
+        """A large read may rightly take long, but need not if its machine is slow for others."""
+        while (early := sent.began + sent.first_look - runtime().monotonic()) > 0:
+            has_copies = self._copies and self._copies.disks
+            step = self._waits.verdict().limit if has_copies else early
+            await until_all_end([sent.reply], min(early, step))
+            if early <= step or sent.reply.done() or self._is_quicker_elsewhere(sent):
+                return
+
     def _is_quicker_elsewhere(self, sent: Sent) -> bool:
         """Whether other disks have all its bytes, and would wait much less than it already has."""
-        late = runtime().monotonic() - sent.pending.due
-        if not (self._copies and self._copies.disks and self._waits.is_worth_a_hedge(late)):
+        if not (self._copies and self._copies.disks):
+            return False
+        late, waits = (now := runtime().monotonic()) - sent.pending.due, self._waits
+        if (there := waits.expected(next(iter(sent.parts)))) > waits.verdict().limit:
+            late = max(late, min(there, now - sent.began))
+        if not waits.is_worth_a_hedge(late):
             return False
         asked = sent.before._replace(tried=sent.before.tried.union(sent.parts))
         with contextlib.suppress(Unavailable):
             return all(
-                STUCK * self._waits.expected(node) < late and not self._sender.stands_in(node, own)
+                STUCK * waits.expected(node) < late and not self._sender.stands_in(node, own)
                 for node, own in self._assign(_slices_of(sent), asked).items()
             )
         return False
