@@ -19,7 +19,7 @@ IDLE_PAUSE, BUSY_PAUSE = 0.5, 0.05  # seconds between probes
 LEAST_LAG, LAG_RATIO = 0.01, 3  # It passes requests on at so many seconds, and times a sibling's.
 LONGEST_LAG = 0.5  # A pause that is over says little of the present.
 SPACING, SPACING_HALF_LIFE = 0.5, 1.0  # seconds between the requests that it takes, after a lag
-CROWD_LASTS = 10.0  # seconds
+CROWD_LASTS, PEAK_HALF_LIFE = 10.0, 2.0  # seconds
 
 
 class LoopLag:
@@ -27,9 +27,11 @@ class LoopLag:
         self._gateways, self._recent, self._last = gateways, RecentWait(), 0.0
         self._analysts, self._crowded_until = set[str](), -math.inf
         self._spacing, self._taken = Decaying(SPACING_HALF_LIFE), -math.inf
+        self._peak, self._spaced_for = Decaying(PEAK_HALF_LIFE), 0.0
 
     def seconds(self) -> float:
-        return self._recent.seconds()
+        """The most of late, which the siblings are told. A lull in an overload is no room."""
+        return self._peak.at(runtime().monotonic())
 
     def is_crowded(self) -> bool:
         return runtime().monotonic() < self._crowded_until
@@ -46,8 +48,13 @@ class LoopLag:
         others = (link for link in self._gateways.siblings if link.serving and not link.is_late())
         lags = [link.presence.lag for link in others if link.presence] or [math.inf]
         self._last = late
-        if is_crowded and self.seconds() > LEAST_LAG + LAG_RATIO * statistics.median_low(lags):
-            self._spacing.set(SPACING, runtime().monotonic())
+        usual, now = LEAST_LAG + LAG_RATIO * statistics.median_low(lags), runtime().monotonic()
+        self._peak.set(max(lag := self._recent.seconds(), self.seconds()), now)
+        if is_crowded and lag > usual:
+            self._spacing.set(SPACING, now)
+            self._spaced_for = lag
+        elif self._spaced_for < usual:  # The others have turned out to be as busy.
+            self._spacing.set(0.0, now)
         return late
 
     def require_little(self, analyst: str) -> None:
