@@ -63,11 +63,15 @@ These are single runs with 2 GiB, and each row adds to the one above. Only the l
 | That look for as long as the read lasts | 8 | 52%, of 150 s | 80 s, but its writer had stopped after a stall of the machine, so this shows little |
 | Steps keep to their copies | 2 | 30%, of 135 s | 45 s |
 
-Until the seals are done, nearly everything is still refused. Each request then needs about 850 seeks on a few disks, so that is the excess. [The manual](../docs/capacity.md#hard-disks) has the final runs.
+Until the seals are done, nearly everything is still refused. Each request then needs about 850 seeks on a few disks, so that is the excess.
+
+**The last row did not hold, just as before.** With 22 shallow stripes, on an idle machine, one run of three recovered after 90 s, and two refused 94 and 97% for all their 105 s.
+A step's p99 was 10 to 16 s there, where it had been 1 to 3, and ingest was 72 to 105 MB/s. Those runs also had later changes to placement, admission and the nodes' threads.
 With two slow machines among a volume's three, a running series on hard disks now waits for them.
 
 ## Wrong guesses
 
+- Twice we took one good run with few shallow stripes for the cure. Few stripes only make the trial quicker to set up.
 - We suspected that too few requests were let in for nodes to learn a new volume. They learnt it within seconds, and then lacked the room.
 - We first looked for seals in the loop that decides on a hedge. That loop ends with its first hedge, and in an overload every read has had one.
 - We expected the seals' share of the disk to be the whole cause. The second row shows that it changed nothing by itself.
