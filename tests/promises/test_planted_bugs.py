@@ -66,6 +66,7 @@ def test_never_silently_incomplete(check_with):
 def test_exact(check_with, monkeypatch):
     """Only ecCodes decodes JPEG, and writers draw it too seldom for every short run to have it."""
     monkeypatch.setattr(fields, "PACKINGS", (*fields.PACKINGS, *["grid_jpeg"] * 30))
+    monkeypatch.setattr(fields, "SMALL_GRIDS", ("regular",))
     assert (Promise.EXACT, "values differ from ecCodes") in check_with("misround_decoded_fields")
 
 
