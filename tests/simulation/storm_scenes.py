@@ -17,7 +17,7 @@ import numpy as np
 import cubelake
 from checks.simulation.machine.scheduler import current
 from cubelake.gateway.coordinator import joint_points
-from cubelake.gateway.reading import batches
+from cubelake.gateway.reading import batches, site_reads
 from cubelake.protocol.messages import MessageKind
 from cubelake.transport.connection import Connection
 from tests.lake import Simulation, decode
@@ -169,6 +169,23 @@ def long_answers_that_already_run_leave_a_crowd_its_points(cluster):
         assert not all(one.done() for one in maps)
         assert max(waits) < 2
     assert all(one.result() for one in maps)
+
+
+@scene()
+def areas_that_the_site_cannot_read_in_time_are_refused_and_do_not_pile_up(cluster):
+    storm = Storm(cluster)
+
+    def ask(analyst):
+        began = time.time()
+        with contextlib.suppress(cubelake.Overloaded):
+            return storm.ask_for_all(analyst) and time.time() - began
+
+    site_reads.LEAST_BUSY_RATE = 1.0  # No turn lapses, as beside a crowd's points.
+    batches.Batches.fit_one_reply = False  # as for a basin of many years
+    with ThreadPoolExecutor(200) as threads:
+        asked = [time.sleep(0.03) or threads.submit(ask, number) for number in range(300)]
+    waits = [wait for one in asked[200:] if (wait := one.result())]
+    assert len(waits) > 20 and np.median(waits) < 2
 
 
 @scene("with copies", "without")

@@ -5,9 +5,10 @@ the mean wait, whatever is slow, and needs no measure of capacity. Each analyst 
 that a greedy one shuts nobody out.
 """
 
+import contextlib
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -16,6 +17,7 @@ import xxhash
 
 from cubelake.runtime import runtime
 from cubelake.scheduling.decay import Decaying
+from cubelake.scheduling.fair_queue import Turn
 
 BURST = 0.75  # seconds for which a queue may be full before it refuses anything
 FIRST_LARGE, FIRST_POINT = 0.7, 1.0  # how full it must be to refuse any large answer, or any point
@@ -103,6 +105,19 @@ class Load:
         if served and analyst not in counted:
             counted[analyst] = now
             self._count(self._served, now)
+
+    @contextlib.asynccontextmanager
+    async def waiting_for(self, turn: Turn) -> AsyncIterator[None]:
+        """As the turn itself, which counts until it begins."""
+        self.enter(turn.subject)
+        try:
+            await turn.__aenter__()
+        finally:
+            self.leave(turn.subject, served=turn.started)
+        try:
+            yield
+        finally:
+            turn.end()
 
     def refuses(self, ticket: Ticket) -> bool:
         """What came in a burst may wait, however long the burst takes to answer."""

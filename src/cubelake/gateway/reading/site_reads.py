@@ -18,7 +18,7 @@ from cubelake.catalog.log.pins import Pin
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
-from cubelake.errors import BadRequest, Conflict, Outgrown, TooLarge, Unavailable
+from cubelake.errors import BadRequest, Conflict, Outgrown, Overloaded, TooLarge, Unavailable
 from cubelake.gateway.reading.arrival import arrival
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
@@ -57,7 +57,7 @@ from cubelake.protocol.answer import Cells, Messages, Values, frame_head
 from cubelake.query.completeness.gaps import UNREACHABLE
 from cubelake.runs.record import is_behind
 from cubelake.runtime import runtime
-from cubelake.scheduling.admission import Ticket
+from cubelake.scheduling.admission import Load, Ticket
 from cubelake.scheduling.compute_pool import Workshop, analyst
 from cubelake.scheduling.fair_queue import FairQueue
 from cubelake.scheduling.tasks import abandon, all_of
@@ -68,6 +68,7 @@ from cubelake.transport.server import CUT_OFF, Handlers
 HOLD_WAIT = 15.0
 LONGEST_CUT = 30.0  # seconds for which a snapshot waits for a gateway that was cut off
 BATCH_TURNS = 4  # More only make points wait behind basins
+FEWEST_SHORT, SHORT_PATIENCE = 8, 0.5  # of the Load of answers that are one batch
 LEAST_BUSY_RATE = 40e6  # bytes a second. A slower batch is waiting for a disk, and ends its turn.
 LONG_ANSWER = 32  # batches. Up to here, a shorter answer gets a larger share of the turns
 
@@ -124,6 +125,7 @@ class SiteReads:
         self._opened, self._turnstile = asyncio.Event(), Turnstile()
         self._batch_turns, self._message_turns = FairQueue(BATCH_TURNS), FairQueue(BATCH_TURNS)
         self._short_turns = FairQueue(BATCH_TURNS)  # so that none waits for a long answer's batch
+        self._short_load = Load(FEWEST_SHORT, SHORT_PATIENCE)  # of those that wait for one
         turns = reducing_turns(section, settings.threads)
         self._new_reducer = partial(Reducer, site_name, reader, settings, threads, turns=turns)
         self.handlers: Handlers = {
@@ -254,6 +256,8 @@ class SiteReads:
     def _admit(self, snapshot: Snapshot) -> None:
         call, slices, reads = snapshot.call, snapshot.plan.slices, snapshot.batches.reads.items()
         ticket = Ticket.of(call.request_id, call.waited, is_large=call.may_be_large)
+        if ticket.is_large and self._short_load.refuses(ticket):
+            raise Overloaded("too many areas wait to be read", retry_after=2.0)
         self._reader.admit(ticket, ((own.call, slices[grid], own.seconds) for grid, own in reads))
 
     async def _begin_early(self, opening: Opening) -> None:
@@ -382,7 +386,8 @@ class SiteReads:
                 return (await self._read(snapshot, call.number, watch)).reply(watch)
         patience = snapshot.batches.cost.answer_bytes / count / LEAST_BUSY_RATE
         turns = self._short_turns if count == 1 else self._batch_turns
-        async with turns.turn(snapshot.call.analyst, cost) as turn:
+        turn = turns.turn(snapshot.call.analyst, cost)
+        async with self._short_load.waiting_for(turn) if count == 1 else turn:
             watch.lap("turn")
             lapses = runtime().monotonic() + patience
             with turn.for_at_most(patience + self._reader.crowding()):
