@@ -21,7 +21,7 @@ def test_only_other_bytes_that_stay_end_a_copy(monkeypatch, conflicts):
     monkeypatch.setattr(target.CopyPass, "next_offers", AsyncMock(side_effect=[*offers, {}]))
     monkeypatch.setattr(target.Copier, "_copy_reinstated", AsyncMock())
     drawer._round = AsyncMock(side_effect=[*[Conflict("other bytes")] * conflicts, None])
-    drawer._prepare = drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
+    drawer._prepare = drawer._learn = drawer._copy_schedules = AsyncMock()
     work = target.Copier(None, drawer).copy(StepQuery("run"), None, "ana", done)
     if conflicts == 2:
         asyncio.run(work)

@@ -46,7 +46,7 @@ def test_a_step_that_is_hidden_under_a_copy_does_not_fail_the_call(monkeypatch, 
     monkeypatch.setattr(target.CopyPass, "next_offers", AsyncMock(side_effect=[both, one_left, {}]))
     monkeypatch.setattr(target.Copier, "_copy_reinstated", AsyncMock())
     drawer._round = AsyncMock(side_effect=[failure(), None])
-    drawer._learn = drawer._declare = drawer._copy_spacing = AsyncMock()
+    drawer._learn = drawer._copy_schedules = AsyncMock()
     done = SimpleNamespace(simulations=["run"], finished=False, after=None)
     asyncio.run(target.Copier(None, drawer).copy(None, None, "ana", done))
     assert done.finished and drawer._round.await_args.args[0] == one_left
