@@ -240,6 +240,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [No step is saved without its project](no-project-in-doubt.md) | An upload whose project its site cannot establish is refused, and no run is hidden "in doubt" |
 | [What is left of the bugs of sites, runs and rights](what-sites-cannot-know.md) | Each wrong answer or leak that stays, with why, its trigger and a way round |
 | [What an outside record of attempts flagged](an-outside-record-of-attempts.md) | Which of its findings were faults of the lake, and which of the judge |
+| [What the rules of runs could lose](what-the-rules-of-runs-could-lose.md) | Why only 170 of 20,000 lines could be deleted, and which promise a larger cut would cost |
 | [Believing files](believing-files.md) | A file's evidence is checked against itself, and where the same bytes have two meanings the writer says which |
 | [Importing an archive](import.md) | Listing from headers, resuming from the site's keys, and why files are not attached in place |
 | [Zarr stores and exports](zarr.md) | Why a chunk that fails gets a 200, and what an address holds |

@@ -63,3 +63,18 @@ Seeds 3551 to 3560 ran with that judge unchanged, each on the newest commit, the
 | 3551 | `reason` | The lake's, in the first fix of [2833](bugs/2833-released-field-is-called-superseded.md). It is mended |
 | 3556, 3559 | `once` | The judge's, as in seed 822. A takeover's site was killed before its receipt, and the retry was called replayed. The judge then holds both versions possible, and counts no withdrawal. Subscribers got the old bytes, their withdrawal and the new ones, once each |
 | 3559 | `never` | The lake's: [3552](bugs/3552-a-reinstatement-as-a-site-closes-is-not-told.md), which is fixed |
+
+## Seeds from 4401
+
+The judge was first mended for seeds 822, 3556 and 3559. An upload always compares with its own site, whatever a retry's receipt lists, and a version that a takeover may have hidden may have one withdrawal. Seeds 4401 to 4417 then ran on a machine with four times more work than cores, half with faults of links and half with maintenances. Four broke a rule.
+
+| Seed | Rule | Whose mistake |
+| --- | --- | --- |
+| 4404 | `stale`, `once` | The model's. Equal bytes were saved by an attempt, and unnumbered behind a cut. They count as first saved unnumbered, so another attempt's field could be reinstated beside them. The reference model has that rule. The manual gave it only for two attempts, and now says both |
+| 4405 | `once` | The judge's. A site that had not heard of a restart saved the new attempt's bytes unnumbered. The manual says that the restart hides those, and that they are then a version of their own |
+| 4411 | `stale`, `refusal` | The lake's: [4400](bugs/4400-a-takeover-spares-the-rival-it-names.md), which is fixed |
+| 4417 | `silent` | Restarts had hidden every step of a variable, and it then got one more. The lake took it for a constant, and did not list its earlier days. See below |
+
+**Seed 4417 could be read either way.** The manual called a variable a constant if only one step "was ever saved", and also said that such a restart has its interval inferred anew. The lake forgets the hidden steps for both, as 8d14093c did, and so does the reference model. A job that starts again from another date would otherwise make a series of its orography. So the manual and the judge were changed, and the lake was not. The price is that of any new run: a series is not known to have gaps until its second step, unless it is declared.
+
+The model that fixed the lake again changed the judge. It still finds every error that it plants, and finds 3552 and 4400 in their records.
