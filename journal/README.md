@@ -233,6 +233,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Reading during the round](reading-during-the-round.md) | Freshness no longer makes a read wait, and what it costs with many gateways |
 | [A leaner gateway](a-lean-gateway.md) | Where a point's calls, tasks and system calls go in the gateways, and what was cut |
 | [Noticeboards](noticeboards.md) | Reads that ask two of etcd's supervisors, however many gateways a site has |
+| [Gateways under ingest](gateways-under-ingest.md) | What holds a gateway's event loop beside a running simulation, and why a point's CPU was not halved |
 | [Sentinels](sentinels.md) | Reads that ask three gateways of many. It was **withdrawn**, since losing those stopped writes |
 | [A flash tier](flash-tier.md) | Why open volumes and shallow stripes lie on flash, and how they leave it |
 | [A site without flash](a-site-without-flash.md) | Six loops that kept a crowded site from recovering from late seals |

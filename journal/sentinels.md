@@ -1,6 +1,6 @@
 # Three sentinels in place of all siblings
 
-**This was built, and taken out again. So a round's cost still grows with a site's gateways, and the aim of 1.3 times for eleven is missed.**
+[Noticeboards](noticeboards.md) have since met the aim. **This was built, and taken out again. So a round's cost still grows with a site's gateways, and the aim of 1.3 times for eleven is missed.**
 It is [2.1 to 2.6](a-lean-gateway.md#beside-the-release). With sentinels it was 1.28, in one trial on a busier machine, and no clock decided what a read sees. But a site of five or more gateways refused changes while three particular ones were all lost. The release needs only one gateway, and no promise may get weaker for speed.
 [The patch](sentinels/sentinels.patch) has the code and its scenes, and applies to 74a1d364. The rest of this page describes it.
 
