@@ -31,7 +31,7 @@ By `perf`, 68% is the interpreter, and no function of ours has over 2% but the s
 
 | Cause | Each time | Now |
 | --- | --- | --- |
-| All chores and heartbeats woke on the same beat, twice a second | 12 ms with two gateways a site, and about 25 with eight | Spread over 160 ms while five or more analysts read. An idle gateway keeps its one wake-up |
+| All chores and heartbeats woke on the same beat, twice a second | 11 ms with two gateways a site, and about 22 with eight | Spread over 160 ms while five or more analysts read. An idle gateway keeps its one wake-up |
 | The collector, since each answer lay in a cycle with its bytes | 9 to 38 ms, for 12,000 to 16,000 objects. The first build of [the noticeboards](noticeboards.md) left over half of those | 3 to 14 ms, for under 3,000 |
 | Applying a step's entry, at every gateway | 3 ms. A gateway that has had no read for half a second applies several together, for up to 19 ms | **Unchanged** |
 | The janitor's search for stripes to merge | Up to 20 ms | **Unchanged** |
