@@ -143,6 +143,7 @@ Almost every full run of 8,500 tests failed one, and seldom the same. We read th
 | `test_every_route.py` | Outsiders get 38 kB of encrypted Zarr tickets, which by their length spell the secret `msl` in one run of eight | Base64 is left out of the search (`plain_text`) |
 | `test_racing_writers_commit_each_step_once` | A client leaves a gateway that stalls for 0.25 s. If its first try was saved, the second says `replayed` | Those clients stay. This may also explain the two such receipts [on 63 machines](time-after-tracks.md) |
 | `test_exact` of the planted bugs | Only JPEG fields show its bug, and writers draw them for one variable in 30. A slow run had none | Its writers mostly draw them |
+| `test_large_layers.py` | It counted all that its nodes had decoded. In one full run sealing had made two stripes, and merged them by decoding | It counts from its own start |
 
 Reading found these, none of which was seen to fail.
 

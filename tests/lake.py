@@ -115,8 +115,8 @@ def counter(lake, node, name):
     return status["counters"].get(name, 0)
 
 
-def total(lake, name):
-    """A counter's sum over the site's disks, with all that happened before this call.
+def counters(lake, name):
+    """That of each of the site's disks, with all that happened before this call.
 
     Counters come with heartbeats, and the next to arrive may have left its node already.
     """
@@ -127,7 +127,11 @@ def total(lake, name):
 
     for _ in range(2):
         disks = eventually(partial(heard_since, time.monotonic()))
-    return sum(one["counters"].get(name, 0) for one in disks)
+    return [one["counters"].get(name, 0) for one in disks]
+
+
+def total(lake, name):
+    return sum(counters(lake, name))
 
 
 def is_mended(lake):

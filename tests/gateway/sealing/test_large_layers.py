@@ -1,11 +1,12 @@
 """Whole fields of large cubes through real processes: each node decodes its own part."""
 
 import functools
+import operator
 
 import pytest
 
 from tests.gateway.sealing.test_on_a_cluster import ON_DEMAND, WIDE, files, node
-from tests.lake import Simulation, counter, eventually
+from tests.lake import Simulation, counters
 
 PARAM, LAYER = ["2t"], 32
 
@@ -34,16 +35,14 @@ def check_whole(lake, days):
 
 def test_a_loop_over_a_layer_decodes_it_once_and_where_it_lies(site):
     _, lake = site
+    before = counters(lake, "decoded_bytes")  # Sealing may have merged stripes by decoding them.
     for day in range(4, 12):
         check_whole(lake, [day])
     RUN.check(lake.extract(RUN.request([5], PARAM, feature=WIDE)), [5], PARAM)
     layer_bytes = len(RUN.steps(range(LAYER), PARAM))
-
-    def decoded():
-        return sorted(counter(lake, node(n), "decoded_bytes") for n in range(1, 7))
-
-    eventually(lambda: decoded()[2] > layer_bytes / 8)
-    assert sum(decoded()) < 1.3 * layer_bytes
+    decoded = sorted(map(operator.sub, counters(lake, "decoded_bytes"), before))
+    assert decoded[2] > layer_bytes / 8
+    assert sum(decoded) < 1.3 * layer_bytes
 
 
 def test_fields_come_whole_past_dead_paused_and_damaged_shards(site):
