@@ -26,6 +26,7 @@ from cubelake.node.journal import ENTRY, Journal
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.store import ShardStore
+from cubelake.node.storage import sharing
 from cubelake.node.storage.watchdog import Watchdog
 from cubelake.scheduling.disk_queue import RELIEF, DiskQueue, disk_user
 from tests.lake import Simulation, eventually, is_mended
@@ -421,12 +422,14 @@ def a_sealed_volume_leaves_memory_though_a_slow_request_keeps_its_copies(cluster
 def a_read_that_seeks_to_open_steps_goes_on_in_their_stripe_once_they_are_sealed(cluster):
     def cut_slowly(followed, *rest):
         for part in cut(followed, *rest):
-            time.sleep(100)
+            for _ in range(100):
+                time.sleep(0 if sharing.has_caller_left.get()() else 1)
             yield part
 
     DiskQueue.seconds_a_read, cut = 1 / 150, FollowedFields.cut
     FollowedFields.cut, Watchdog.watch = cut_slowly, lambda watchdog, kind, deadline, work: work()
-    write(lake := start(cluster, nodes=3, settings=LAYERS), range(31))
+    sharing.USERS_A_POOL = 1  # The stripe's read needs the very thread that is seeking.
+    write(lake := start(cluster, nodes=3, settings=LAYERS | {"threads": 1}), range(31))
     threading.Thread(target=lambda: (time.sleep(10), lake.seal())).start()
     began = time.monotonic()
     RUN.check_readable(lake, range(31))

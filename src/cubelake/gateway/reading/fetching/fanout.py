@@ -185,19 +185,16 @@ class Fanout:
         return LOST if certain else UNREACHABLE
 
     async def _watched(self, sent: Sent) -> Fetched:
-        """A hard disk seeks to each field of a copy, so one that is sealed meanwhile is left."""
+        """A copy that is sealed meanwhile is left at once, as its seeks hold a disk's threads."""
         if sent.before.tried or not (self._call.ranges and self._nodes.usual_disk.must_seek):
             return await self._hedged(sent)
-
-        async def anew() -> Fetched:
-            return (await self.read(_slices_of(sent))).insist()
-
         reading = asyncio.create_task(self._hedged(sent))
         try:
             while not reading.done():
                 volumes = filter(None, map(self._catalog.view.volumes.get, sent.volumes))
                 if not all(volume.disks for volume in volumes):
-                    return await first_of([lambda: reading, anew], Hedging(0.0))
+                    abandon([reading])
+                    return await self.read(_slices_of(sent))
                 await until_all_end([reading], LOOK_FOR_SEALS)
             return reading.result()
         finally:
