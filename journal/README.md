@@ -253,3 +253,4 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The checks under format 7](checks-under-format-7.md) | Which changes to fault checks are stricter, as strict or weaker, and two that were made strict again |
 | [Breaking format 7](breaking-format-7.md) | Aprons, flash, early reads, resuming, imports and Zarr under faults, on real processes |
 | [Breaking second copies and tracks](breaking-second-copies-and-tracks.md) | Crowds, spoilt copies and changing runs under faults with TLS, and which changes to the checks were weaker |
+| [Breaking crews and noticeboards](breaking-crews-and-noticeboards.md) | Overload under faults, supervisors that die or pause, and which changes to the checks were weaker |
