@@ -2,12 +2,48 @@
 
 **Problem.** What was timed was fast, and its neighbours were not. Thirteen kinds of request that analysts really send were tried against the least that they could cost. Most broke a rule: no Python for each start, window or run; a statistic is [computed at the data, and each cube read once](statistics-at-the-data.md); what follows from a grid and a target is worked out once; memory is returned when a request ends.
 
-## Where they stand
+## On an idle machine
+
+These are from `python -m benchmarks.hard_traffic`. The hourly rows are three runs on six reserved cores of a busy VM, and the others **one run** on an idle VM of 32 cores. The release was not run beside them.
+
+| Case | Now | Target |
+| --- | --- | --- |
+| A lead time along 1,460 starts: gateway CPU; a bystander's longest wait | 13 ms; 0.10 s | 20 ms; 0.25 s |
+| The same along 360 starts of 50 members | 10 ms; 0.03 s | The same |
+| Global daily anomalies: MB sent | 4.9 | 10 |
+| 32 whole steps, and `day-of-year-mean`: bytes read for each stored byte | 1.0 and 1.0 | 1.5 |
+| Daily means of 30 hourly years: the gateway's memory | 175 to 182 MiB | 500 MB |
+| Its CPU | **24 to 33 ms** | 15 ms |
+| A running mean of them | 0.089 to 0.100 s | 0.1 s |
+| A conservative 1° frame after the first | 0.15 s | 0.25 s |
+| Monthly means of 5,000 polygons: gateway CPU, new and again | **2.2 s** and 0.62 s | 1.2 s |
+| 10,000 interpolated stations | 1.4 s | 2 s |
+| Listing 10,000 runs: first, again, and straight after a restart | **3.0 s**, 0.85 s, **5.8 s** | 1 s |
+| 2,000 subscribers' points, over three steps | **1.2 to 1.4 s**, and none refused | 1 s |
+
+So none of the first round's misses was only the busy machine's. Growth was measured from a tenth of the size up to this one, and not beyond.
+
+### Whether to keep daily partial results
+
+The same lake holds 30 hourly years and the main job's eight daily series, cut at true size. Reads are cold, each asks for other dates, and the far ones enter by another site, 60 ms away.
+
+| ms | A point | 125 cells |
+| --- | --- | --- |
+| The hourly values, which are the limit | 29 to 32 | 105 to 111 |
+| Their daily means | 33 to 37 | 115 to 120 |
+| The main job, far | 79 to 80 | 176 to 182 |
+| The daily means, far | 162 to 164 | 268 to 276 |
+
+Daily means cost a tenth to a quarter more than reading the hours. Far away they take 1.5 times the main job for a basin, and just over twice for a point.
+**Partial results are not kept, because reading every hour is not the cause.** Of a point's further 82 ms, 60 are a second round trip, which a statistic needs whenever its dates are new. Stored daily sums would need it too, and would leave 140 ms.
+The cure is a guess that holds for other dates, which was not built. On hard disks the reads would count: a point takes 257, against the main job's 88. That was not timed, and popular series have second copies for it.
+
+## The first round
 
 These are from `python -m benchmarks.hard_traffic`, with 7f0f612b and the new code in turn, three times each. A cell has the best and the worst run.
-The machine was a 32-core VM with a load of 60 to 190, which stretches CPU time by about half and waits by more. **No run on an idle machine was made**, so a near miss may be none. The release's figures are single runs of earlier scripts for the same requests, with simple packing.
+The machine was a 32-core VM with a load of 60 to 190, which stretches CPU time by about half and waits by more. The release's figures are single runs of earlier scripts for the same requests, with simple packing.
 
-| Case | The release | 7f0f612b | Now | Target |
+| Case | The release | 7f0f612b | After it | Target |
 | --- | --- | --- | --- | --- |
 | A lead time along 1,460 starts: gateway CPU | 288 ms | 12 to 21 ms | 12 to 15 ms | 20 ms |
 | A bystander's longest wait beside 48 of those | 4.2 s | 0.37 to 0.54 s | **0.34 to 0.41 s** | 0.25 s |
@@ -25,7 +61,7 @@ The machine was a 32-core VM with a load of 60 to 190, which stretches CPU time 
 
 These lakes take long to load, so each has one run. The hourly ones are cold, and at true size.
 
-| Case | The release | Before the planning by periods | Now | Target |
+| Case | The release | Before the planning by periods | After it | Target |
 | --- | --- | --- | --- | --- |
 | 30 hourly years at a point: the values, which are the limit | | 53 ms | 37 ms | |
 | Their daily means | | 116 ms | 52 ms | |
@@ -34,7 +70,7 @@ These lakes take long to load, so each has one run. The hourly ones are cold, an
 | A running mean of them | 2.2 s | 0.30 s | **0.12 s** | 0.1 s |
 | Over 125 cells: the values; daily means; those of the area | | 280; 304; 257 ms | 152; 185; 142 ms | |
 
-Listing 10,000 runs took 22 s in the release, and **2.8 s** at 7f0f612b. Listing them again took 0.75 s, and straight after a restart **5.5 s**, against a target of 1 s. They were not timed again at that size, but 3,124 runs now take 1.4 to 1.7 s.
+Listing 10,000 runs took 22 s in the release, and **2.8 s** at 7f0f612b. Listing them again took 0.75 s, and straight after a restart **5.5 s**, against a target of 1 s. They were not timed again at that size, but 3,124 runs then took 1.4 to 1.7 s.
 After a restart the gateway is still comparing its runs' records with the other sites', which took about half of its time.
 With 50 members and 360 starts, an earlier script gave 15 ms and a bystander's wait of **0.50 s** at 7f0f612b.
 
@@ -56,7 +92,11 @@ The old fast path for short streams went. That made 1,000 whole forecasts with n
 
 Finding which starts follow each other was then 30% of a request, and is now kept until one of them changes: 13.5 ms became 9.0. I first kept it with the prepared selection, and gained little, since each `step` is a selection of its own.
 
-**What is left.** Joining a chain still takes 1 µs for each start. A forecast that has copies at another site still has its versions listed start by start, which was not timed. Forty-eight requests at once are 48 turns of the loop before the bystander's.
+**What is left.** Joining a chain still takes 1 µs for each start. A forecast that has copies at another site still has its versions listed start by start, which was not timed.
+
+Forty-eight such requests at once were all planned in one turn of the loop, because each counts as small, and the bystander waited 0.35 s even on idle cores.
+A site now remembers the keys for which it has joined 256 starts or more, and such requests over many dates pass the turnstile of large ones. The bystander then waits 0.10 s, and 0.03 s beside 50 members.
+Sending every request with a `step` and many dates there would need no memory, but under overload it would starve a reanalysis's points, which are cheap.
 
 ## Daily means
 
@@ -67,10 +107,10 @@ What was left was flat: some sixty passes over arrays with one number for each h
 An evenly spaced series now has its periods, their lengths and their due instants worked out for each period, and the schedule is asked only about its two ends. That took planning from 29 to 9 ms, and the client's CPU from 52 to 11 ms.
 A site and the entry gateway also made the same plan side by side, and now one waits for the other. Neither that nor dropping the 32-bit copies of a plan showed in the CPU by itself.
 
-The gateway still lists the inputs once, and makes a dozen calls for a point. To reach 15 ms, a plan would have to describe evenly spaced rows without listing them.
+The gateway still lists the inputs once, and makes a dozen calls for a point. Of its 26 ms, the plan and its portions take 9, and the calls about 7. Three more passes over the hours were removed, and that did not show in the CPU.
+To reach 15 ms, a plan would have to describe evenly spaced rows without listing them, and a point make one call to each node.
 
 **The limit.** At true size a point's 30 hourly years are 257 chunks and 11.8 MB, against 88 chunks for the main job. The hourly values themselves read just those, so they are the limit for any way that reads every hour.
-Exact daily partial results were not built. On flash, the daily means are within the main job's target. On hard disks they would take three times its reads, which was not timed, unless the series has [second copies](second-copies.md).
 
 ## Running windows
 
@@ -115,6 +155,17 @@ Each frame still sends its million segments to the nodes, which read 32 steps to
 Each stream decoded a page of 256 variables twice, and each call looked for every run's gaps with a dozen NumPy calls. Recent pages are now kept, evenly spaced steps need no search, and a run's summary is kept until its parts, its sites or the reader's access change.
 A first listing still costs 0.2 to 0.3 ms for each run, with a flat profile. Parsing equal dates only once made no difference that a busy machine could show.
 
+| A second attempt | Gain, for 10,000 runs |
+| --- | --- |
+| A starting gateway compares every record with the other sites'. Equal ones are now told by their bytes, and not merged | About a fifth of its profile |
+| Fewer passes over a run's parts, and no streams' listing that nobody reads | 4.3 million Python calls became 2.9. The time did not clearly move |
+| The client decodes a large reply without the collector | 0.3 to 0.6 s became 0.1 |
+| A page of STAC names the EDR collections of its own runs alone | 2.1 s became 0.7 |
+
+**A first listing still misses 1 s**, and so does one after a restart. By themselves, dividing the summaries takes 0.5 s and putting the runs together 0.9 s, with no function above a tenth.
+The rest is the GIL, which that thread shares with the loop while the gateway still compares 10,000 records and streams with each site. After a restart all three sites' summaries are also made anew, at 0.25 ms a stream.
+A faster first listing needs the finished one on disk, with a digest of what each run's entry rests on. That was not built: it would be a second stored form to keep right, for one slow call in a gateway's life.
+
 ## A crowd's points
 
 Each of 2,000 subscribers made a whole request to three sites for one value.
@@ -126,7 +177,19 @@ Each of 2,000 subscribers made a whole request to three sites for one value.
 | **Once three analysts have just had the same few fields, gather the next for 30 ms and ask for all their points** | Chosen |
 
 The joint request begins after its members have arrived, and takes its own snapshot. Readers of different projects never share one. If it is refused, each member asks by itself and gets its own verdict.
-Reading is now a twentieth of a gateway's profile. The rest is two HTTP calls for each subscriber, one to hear and one to ask, and the turnstile that gives subscribers at most half of the loop.
+Reading is now a twentieth of a gateway's profile. The rest is three HTTP calls for each subscriber: to hear, to ask, and to wait again.
+
+The turnstile rested after each subscriber for as long as the loop's turn had taken. That turn also holds the other subscribers' requests, so the crowd took twice its CPU, with the loop idle for the rest.
+It now rests only for what a turn takes beyond 5 ms. Six idle cores gave 1.8 to 2.8 s before, and 32 gave 1.2 to 1.4 s after, so the change was not timed by itself.
+
+**It still misses 1 s.** The wait is now about a gateway's CPU: each of six has 333 subscribers, at 2.7 to 4.4 ms. The profile is flat, with aiohttp's writes, the log and the token's check at the top.
+What would close it is a third gateway a site, or the values inside the events, which saves one of the three calls.
+
+## New polygons
+
+Of the 1.8 to 2.2 s for 5,000 new polygons of 150 vertices, 0.6 s is spent on a repeat too, mostly in reading 750,000 pairs of numbers from JSON. The rest is their geometry, which is then kept.
+Two thirds of that is the shares of the cells that the outlines cross, for which those are cut into 2.3 million legs of 0.05°. Longer legs on a coarse grid might save 0.3 s, and would change every such mean in its fifth digit or so.
+Reading the vertices straight into an array might save as much again. Both together would still miss 1.2 s, so neither was built.
 
 ## Text formats
 
@@ -137,6 +200,7 @@ A small basin's four series are 6 million values.
 | Polytope, 156 MB | 9.7 s | 6.9 s in `polytope-client`, which parses every answer that is not GRIB and drops the result. 0.7 s in its loop of 1 kB reads. The lake writes the file in 0.4 s |
 | CSV, 636 MB | 1.7 s of CPU | 0.5 s to write and 0.2 s to spell the values, which are the limit. The rest joins the rows |
 
+Timed again on six cores, Polytope took 11.8 s and the shell's CSV 4.1 s, against 1.1 s for the same values as EDR's CoverageJSON, parsed by orjson. The CSV's figure includes the command's start, and reading the file back.
 Nothing was changed. Calling the JSON GRIB would spare the parse, but the client names its file by that type. Filling a list of a row's texts in place might save a quarter of the CSV's time.
 
 ## Not begun

@@ -24,7 +24,7 @@ A first version asked the site for keys that no stored field had, and took the `
 
 ## Where its time went
 
-All of this was traced on a machine with a load of 20 to 120 on 32 cores, so trust the CPU seconds and not the waits. **The targets have not been timed on an idle machine.**
+All of this was traced on a machine with a load of 20 to 120 on 32 cores, so trust the CPU seconds and not the waits.
 
 | Source | Client, CPU s | Lake, CPU s | Wait, s |
 | --- | --- | --- | --- |
@@ -38,3 +38,21 @@ All of this was traced on a machine with a load of 20 to 120 on 32 cores, so tru
 - **Four workers were no faster than one** on a disk that synced 330 MB/s, of which three copies leave 110. A start also takes 1.8 s, most of it for ecCodes, so four workers can give 3.5 times one only where one takes 40 s.
 - **Small fields were listed at 250 µs each,** by 16 threads that passed the GIL at every read. Runs of small messages are now read whole, at 47 µs on one thread.
 - **Workers at one gateway shared its volumes,** so their fields alternated, and by the catalog's rule each would have been an extent. An upload now names its `share`.
+
+## Beside the targets
+
+These are three alternating runs of `benchmarks/in_and_out.py --days 1024`, with 4.35 GB in fields of 1 MB. The VM had 32 idle cores, eight gateways and six nodes, and kept the lake in memory. Each client had one core.
+
+| | MB/s | Client, CPU s | Lake until sealed, CPU s |
+| --- | --- | --- | --- |
+| `ingest` at 8d14093c | 185, 169, 162 | 4.7, 4.8, 5.0 | 131, 139, 147 |
+| `import` | 268, 232, 262 | 4.2, 5.7, 4.5 | 143, 153, 143 |
+| `import` by four workers | 390, 343, 323 | 9.4, 10.0, 11.4 | 167, 169, 184 |
+
+**For a client's core, the import has 1.55 times the rate of `ingest` by the medians**, against a target of 1.5. The pairs gave 1.45, 1.37 and 1.62, so that is no sure pass.
+For each CPU second of client and lake together it gains nothing, and cannot: the lake spends thirty times what the client does, on the same work whoever sends.
+
+**Four workers give 1.2 to 1.5 times one, and miss 3.5.**The workers are not the cause: they share nothing, and each used a fifth of its core. All four wait for the one machine that is the whole lake.
+With 1.09 GB on a busy machine, they spread evenly over all eight gateways and all six nodes, and the busiest thread took 0.7 s, which would allow 1.5 GB/s. With one worker it is a gateway's loop, at 1.8 s for each of two.
+On the idle VM the lake took 33 to 42 CPU seconds a GB until all was sealed, so its 32 cores could carry no more than 0.8 to 1 GB/s. 3.5 times one worker is 0.9.
+What held them to less than half of that **is not traced**. The suspects are sealing beside the uploads, and the first touch of the VM's memory, which was the largest item of a profile. A lake on several machines would tell.
