@@ -78,3 +78,10 @@ The judge was first mended for seeds 822, 3556 and 3559. An upload always compar
 **Seed 4417 could be read either way.** The manual called a variable a constant if only one step "was ever saved", and also said that such a restart has its interval inferred anew. The lake forgets the hidden steps for both, as 8d14093c did, and so does the reference model. A job that starts again from another date would otherwise make a series of its orography. So the manual and the judge were changed, and the lake was not. The price is that of any new run: a series is not known to have gaps until its second step, unless it is declared.
 
 The model that fixed the lake again changed the judge. It still finds every error that it plants, and finds 3552 and 4400 in their records.
+
+Ten new seeds then ran, 4418 with the fix of 4400 and 4419 to 4427 at 49e28dec. **Eight passed, so the aim was missed a third time.** None lost a field or gave a wrong value.
+
+| Seed | Rule | Whose mistake |
+| --- | --- | --- |
+| 4425 | `accepted`, `as_of-whole` | The lake's: [4401](bugs/4401-a-repeat-says-less-than-the-first-answer.md), which is open |
+| 4427 | `refusal` | The judge's, and mended since. A site had returned without the two that knew of a withdrawal, and refused half of a step that it still showed. The judge allowed such a site to be behind only in reads |

@@ -19,7 +19,9 @@ No full seed had run since uploads without a project are refused. These ran with
 The last three change the workload and no rule. An excuse for such a wait was not added. The judge now sees every refusal that lasts 2 s, where it saw only those that lasted 20, and writers behind a cut stand still for less of it.
 Seeds 10695001 and 10697001 passed when they were run again, but that is another history.
 
-In all, 54 seeds ended, with 1,311 faults, and 9 broke a rule. Of the 24 that had the mended workload, 2 did. None lost a field or gave a wrong value. The last ran on 65368f76, and later changes were not tried.
+In all, 54 seeds ended, with 1,311 faults, and 9 broke a rule. Of the 24 that had the mended workload, 2 did. None lost a field or gave a wrong value. The last ran on 65368f76.
+
+Ten more seeds then ran, and none broke a rule: 20691001 and 20692001 at 32c2e708, and 20691002 and 20692002 with the fix of 3553, of 100 s each; and 20693001 to 20693006 at 6a788369, of 50 s. That is too few to rule out one failure in twelve.
 
 ## Tests that need luck
 
@@ -37,7 +39,8 @@ Three dice cannot rule out a test that fails one time in twenty. The tests on re
 
 ## The scripts of earlier testers
 
-Of 35 scripts of bugs that were open at 8d14093c, 32 pass, and all 35 controls do. Of 383 that passed then, 380 pass. Their controls were not run, but for the two refused files, whose controls are refused too.
+Of 35 scripts of bugs that were open at 8d14093c, 33 pass, and all 35 controls do. Of 383 that passed then, 380 passed at 65368f76, and one of the other three has passed since.
+Of their controls, 380 passed at a34e44fd. Two fail as their scripts do, below. That of `full_site_thinned_runs_never_freed` could not fill its site within its 110 s on a crowded machine, and passed on idle cores.
 
 | Script | What it gets | The test of the refusal and its way round |
 | --- | --- | --- |

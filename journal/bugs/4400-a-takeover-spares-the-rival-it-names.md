@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** Seed 4411 of [the outside recorder](../an-outside-record-of-attempts.md), at a34e44fd.
+**Found by.** Seed 4411 of [the outside recorder](../an-outside-record-of-attempts.md#seeds-from-4401), at a34e44fd.
 
 **How it showed.** Two sites had rival bytes for a field. While one was in maintenance, a higher attempt sent the other's bytes, and its receipt listed the closed site's field as hidden. That site served the field after its return, and requests for the key got `Conflict` for good.
 
