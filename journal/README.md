@@ -66,6 +66,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The cost of a point](cost-of-a-point.md) | Where each millisecond of a point goes in nodes and gateways, and its roofline |
 | [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
 | [Bytes off the loop](bytes-off-the-loop.md) | Threads carry long messages without the GIL, and what a basin still costs the gateways and the client |
+| [Basins under load](basins-under-load.md) | The table over real TCP, generators that check after the run, the round trips of a small basin, and why half of the CPU is out of reach |
 | [Final timings](final-timings.md) | The second and third releases, each beside the one before and the baseline: faster, but short of their aims |
 | [Timings at the full site](timings-at-the-full-site.md) | Three alternating runs beside the third release: commits and copies meet their targets, the idle gateway misses, and sealing went untimed |
 | [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
