@@ -31,3 +31,9 @@ class PatientCluster(HookedCluster):
         if "settings" in shape:
             shape["settings"] |= {"silence": PATIENCE, "site_deadline": PATIENCE}
         return super().configure(**shape)
+
+
+class SteadyWrites(HookedCluster):
+    """For tests that count volumes. None is left for a node's short stall."""
+
+    hook = f"from cubelake.membership import node_link\nnode_link.LAG_SECONDS = {PATIENCE}\n"

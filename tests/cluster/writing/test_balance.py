@@ -92,7 +92,7 @@ def test_a_receipt_names_the_idle_gateway_only_if_another_upload_competed(
 
 @pytest.mark.parametrize("stream", [None, "named"])
 def test_the_client_takes_the_advice_and_its_steps_stay_one_stream(
-    make_cluster, monkeypatch, stream
+    make_cluster, monkeypatch, patient_client, stream
 ):
     lake, run, used = make_cluster(gateways=2).connect(), Simulation(), []
     finish = OutgoingUpload.finish

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from tests.hooked import SteadyWrites
 from tests.lake import COPIES, PARAMS, Simulation, eventually, is_mended, volume_files
 
 
@@ -14,7 +15,7 @@ def holders(cluster):
 
 
 def test_a_series_keeps_its_nodes_through_restarts_side_streams_and_a_loss(make_cluster):
-    cluster = make_cluster(nodes=9, settings=COPIES | {"lane_step_bytes": 1})
+    cluster = make_cluster(SteadyWrites, nodes=9, settings=COPIES | {"lane_step_bytes": 1})
     lake, run, days = cluster.connect(), Simulation(), range(12)
     [gateway] = cluster.names(role="gateway")
     for turn, first in enumerate((4, 8, 0)):  # the last opens a side stream
