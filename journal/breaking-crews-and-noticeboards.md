@@ -21,7 +21,7 @@ Running the tests [under provocation](steady-tests.md#a-hunt-by-kinds) found one
 
 ## The changes to the checks
 
-These are the commits from 32c2e708 to 609be367 that change `checks`, or the tests of promises, the simulator, failures or compatibility.
+These are the commits from 32c2e708 to a61ffc0f that change `checks`, or the tests of promises, the simulator, failures or compatibility.
 
 | Commit | Verdict | Why |
 | --- | --- | --- |
@@ -30,6 +30,7 @@ These are the commits from 32c2e708 to 609be367 that change `checks`, or the tes
 | f873c2e8 | As strict | The scene demands three holders and a finished drain, where the drained node kept a fourth copy. It gains a case without expiry |
 | a6e49ffd | As strict | The scene keeps its bounds, and checks values where it counted them |
 | 1b8b7b59, 6d2badfa, adc8ea86 | As strict | They follow moved code. Every name that a scene replaces still exists |
+| a61ffc0f | Stricter | That scene now has one thread, which both reads need. Its slow cut ends when its caller leaves, and the bounds stay |
 | ceea6a10 | Stricter | An expected failure must now pass, and two more runs must keep their gaps. The test of its remedy went with the bug |
 | 1a88d00a, aade2cef, b34a9b55, dfdf0ebb, 3c6049fe, bbce0179, 49e28dec | Stricter | Each adds a scene |
 

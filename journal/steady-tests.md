@@ -133,7 +133,7 @@ Almost every full run of 8,500 tests failed one, and seldom the same. We read th
 
 | Provocation | Cases | What it found |
 | --- | --- | --- |
-| Each server keeps its GIL for up to 0.45 s every few seconds, 8% of its calls to threads are up to 0.4 s late, and the scrub runs every 0.4 s | 2,517, and some again on later source | The secret, the racing writers, and the last two below |
+| Each server keeps its GIL for up to 0.45 s every few seconds, 8% of its calls to threads are up to 0.4 s late, and the scrub runs every 0.4 s | 2,517, and some again on later source | The secret, the racing writers, and the last two rows below |
 | The test pauses for up to 5.5 s after some calls, and its client leaves a third of its slower calls for another gateway | About 1,600 | [Bug 4100](bugs/4100-a-first-heartbeat-waits-for-itself.md), the planted bug below, and three new faults of the source that failed every time |
 
 | Test | Why it failed | Cure |
@@ -144,7 +144,7 @@ Almost every full run of 8,500 tests failed one, and seldom the same. We read th
 | `test_racing_writers_commit_each_step_once` | A client leaves a gateway that stalls for 0.25 s. If its first try was saved, the second says `replayed` | Those clients stay. This may also explain the two such receipts [on 63 machines](time-after-tracks.md) |
 | `test_exact` of the planted bugs | Only JPEG fields show its bug, and writers draw them for one variable in 30. A slow run had none | Its writers mostly draw them |
 | `test_large_layers.py` | It counted all that its nodes had decoded. In one full run sealing had made two stripes, and merged them by decoding | It counts from its own start |
-| `test_a_series_keeps_its_nodes_through_restarts_side_streams_and_a_loss` | A write that lags by 0.25 s opens a further volume | Its gateway waits for such writes |
+| `test_a_series_keeps_its_nodes_through_restarts_side_streams_and_a_loss`, and a slow reader's drain | A write that lags by 0.25 s opens a further volume, on other nodes | Their gateways wait for such writes. Other tests with over three nodes may share the risk |
 | `test_the_client_takes_the_advice_and_its_steps_stay_one_stream` | Its client left a stalled gateway, and so sent once more than it counted | That client stays too |
 
 Reading found these, none of which was seen to fail.

@@ -6,6 +6,7 @@ import pytest
 
 import cubelake
 from cubelake.client.read.assembly import assemble
+from tests.hooked import SteadyWrites
 from tests.lake import BOX, Simulation, eventually, stored_bytes
 from tests.skipping import BRIEF, SkippingCluster
 
@@ -55,9 +56,13 @@ def test_a_slow_reader_outlasts_expiry(make_cluster):
     eventually(lambda: stored_bytes(cluster, NODE) < 1 << 16)
 
 
+class OneVolume(SkippingCluster):
+    hook = SkippingCluster.hook + SteadyWrites.hook
+
+
 @pytest.mark.parametrize("drained_disks", ["stay", "are lost"])
 def test_a_slow_reader_outlasts_expiry_and_a_drain(make_cluster, drained_disks):
-    cluster = make_cluster(SkippingCluster, nodes=6, settings={"sealing": False})
+    cluster = make_cluster(OneVolume, nodes=6, settings={"sealing": False})
     lake, run, days = cluster.connect(), Simulation(nside=256), range(24)
     lake.ingest(run.steps(days), expires=BRIEF)
     lake.extend(run.request([0]), "9d")
