@@ -3,7 +3,7 @@
 ## The problem
 
 [The last profile](a-lean-gateway.md) of a point had no running simulation, no ingest and one analyst. On [63 machines](time-after-tracks.md) the gateways' event loops were the limit.
-The aim was to halve their CPU for a point, to about 8 ms, and to find whatever holds a loop for over 5 ms. **The first is missed.**
+The aim was to halve their CPU for a point, to about 8 ms, and to find whatever holds a loop for over 5 ms. **The first is missed.** These changes were not timed beside the release on an idle machine. With the noticeboards, a point still makes about 3,850 calls.
 
 ## The method
 
@@ -36,6 +36,9 @@ By `perf`, 68% is the interpreter, and no function of ours has over 2% but the s
 | Applying a step's entry, at every gateway | 3 ms. A gateway that has had no read for half a second applies several together, for up to 19 ms | **Unchanged** |
 | The janitor's search for stripes to merge | Up to 20 ms | **Unchanged** |
 | A selection's first verdict at a gateway | 8 to 14 ms | **Unchanged** |
+
+**Spreading the chores shows no clear gain, and has a price.** With four gateways a site and 50,000 points an hour, on six shared cores, the loops were busy for at most 23% of any 20 ms of the beat, where they had been for 33%. But they took 785 ms a second in place of 630, since each chore now starts cold.
+The points' p99 was 57 ms with it and 73 without in that pair of runs, and 205 and 86 in an earlier pair at a higher load. Each run had only 200 to 300 points. It should be timed on an idle machine, and taken out unless the p99 gains. `SLOTS = 1` in `host/process.py` turns it off.
 
 ## What else was cut
 

@@ -28,9 +28,17 @@ Without a clock, whoever a reader asks must include someone whom every writer ha
 So the boards need no recovery, no list of gateways and no agreement among themselves. The rule that an added gateway holds back its acknowledgements is gone, and with it the promise's one condition on clocks.
 A gateway still reads the store each second, and stops answering 3 s after it last could. That is what ends an old store's reads after a move.
 
+## Measured
+
+`python -m benchmarks.many_gateways --rounds 2 --points 200` ran once, on six cores of a busy VM. A small point cost the lake 4.68 and 5.20 ms with one gateway, and 5.55 and 5.28 with eleven. **That is 1.10 times, where the aim is 1.3.** Part of it is that one gateway now has a round too.
+While each member in turn was paused or killed, the slowest read took 21 to 50 ms, and 24 to 38 with none away. One of twelve such trials had a read of 1.04 s. It seems to have met the new turn of a member that was still joining. Such turns are now learnt early too, but the trial was not repeated.
+The promises held in one run of 15 faults with etcd, and in two seeds of the simulator.
+
 ## What it costs
 
 - A change needs two supervisors as well as two of etcd's processes. A supervisor that dies takes its etcd with it, so this differs only if two of them are frozen, or their ports blocked, while their children run.
+- With two gateways, a round is two calls where it was one.
+- Reads stop as soon as two members are lost. They used to go on for up to 3 s.
 - A site with etcd and a single gateway asked nobody, and now asks two boards.
 - The sequencer's reply no longer carries the entries. Its caller asks the boards for them.
 
