@@ -67,6 +67,14 @@ Until the seals are done, nearly everything is still refused. Each request then 
 
 **The last row did not hold, just as before.** With 22 shallow stripes, on an idle machine, one run of three recovered after 90 s, and two refused 94 and 97% for all their 105 s.
 A step's p99 was 10 to 16 s there, where it had been 1 to 3, and ingest was 72 to 105 MB/s. Those runs also had later changes to placement, admission and the nodes' threads.
+
+One more trace showed why the stripes matter. All followed volumes were sealed after 45 s, yet four disks kept about 30 reads waiting, which is all their threads.
+A waiting read had asked the stripe as well, and was to be cancelled once that answered. But with 22 shallow stripes, the new read needed the crowded disks too, and so waited for a thread behind the old ones. Now the old read is cancelled first.
+**That did not cure it either.** One run after it, on a busy machine, refused 94% for all its 105 s. A step's p99 was back to 2.2 s, and ingest to 132 MB/s.
+
+In that trace, each copy is asked for all 64 fields of a volume, and its counts for its own steps decay to about 1. So memory loads as much as it displaces, 5 GB a disk, and the closed volume's seal takes 55 s.
+We suspect the hedges between copies, which spread as soon as one copy looks slow. The next thing to try is not to hedge an open step on hard disks unless its node is silent. `PASSED_OVER` could then go.
+
 With two slow machines among a volume's three, a running series on hard disks now waits for them.
 
 ## Wrong guesses
