@@ -229,7 +229,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Second copies](second-copies.md) | Popular series get a droppable copy of each data shard, and a read takes the less busy place. A starved gateway passes reads on |
 | [One call for each machine](one-call-a-machine.md) | A node reads all its disks for a request in one call. It **replaces** the tasks of [reads without the GIL](reads-without-the-gil.md) |
 | [Reading on the thread that received the call](reading-on-tracks.md) | Tracks halve the nodes' CPU for a point. The GIL still holds a node far below 3,500 calls a second |
-| [A crew of readers](a-crew-of-readers.md) | Why a healthy site refused at 70% on real processes, and what ended that. |
+| [A crew of readers](a-crew-of-readers.md) | Why a healthy site refused at 70% on real processes, and two queues that admission did not count |
 | [Zones and aprons](zones-and-aprons.md) | No point or basin of a sound site needs a second machine's chunk |
 | [Reading during the round](reading-during-the-round.md) | Freshness no longer makes a read wait, and what it costs with many gateways |
 | [A leaner gateway](a-lean-gateway.md) | Where a point's calls, tasks and system calls go in the gateways, and what was cut |

@@ -2,6 +2,8 @@
 
 **A point now takes the nodes 0.48 of the released CPU, where the aim is 0.4. The aim of 3,500 calls a second is missed by far.** Basins gained only once they came in [fewer calls](#basins). Sending their tiles in pieces gained nothing that we could measure, and is removed.
 
+[A crew of readers](a-crew-of-readers.md) has since replaced tracks.
+
 ## The problem
 
 After [the one call](one-call-a-machine.md#what-stands-in-the-way), the event loop still received each call, handed it to a thread, and encrypted the reply. A call held the GIL for 0.89 ms. A profile of cold points gave the interpreter a third of the nodes' time, and our kernel a fifth.

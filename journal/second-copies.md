@@ -1,6 +1,6 @@
 # Second copies of popular shards
 
-**In the simulator, a site at 70% now refuses nothing with one or two machines slow or dead, or one paused. On throttled real processes the storm's targets were missed,** and even its healthy control mostly refused. [The cause that we found](bugs/3210-a-starved-node-spends-its-time-waking-threads.md) was in the nodes' threads. The scenarios have not been run since that was changed.
+**In the simulator, a site at 70% now refuses nothing with one or two machines slow or dead, or one paused. On throttled real processes the storm's targets were missed,** and even its healthy control mostly refused. [The cause that we found](bugs/3210-a-starved-node-spends-its-time-waking-threads.md) was in the nodes' threads. [A crew of readers](a-crew-of-readers.md) has since replaced them, and that page has the later runs.
 
 ## The problem
 
