@@ -34,7 +34,7 @@ The same lake holds 30 hourly years and the main job's eight daily series, cut a
 | The main job, far | 79 to 80 | 176 to 182 |
 | The daily means, far | 162 to 164 | 268 to 276 |
 
-Daily means cost a tenth to a quarter more than reading the hours. Far away they take 1.5 times the main job for a basin, and just over twice for a point.
+Daily means cost a tenth to a sixth more than reading the hours. Far away they take 1.5 times the main job for a basin, and just over twice for a point.
 **Partial results are not kept, because reading every hour is not the cause.** Of a point's further 82 ms, 60 are a second round trip, which a statistic needs whenever its dates are new. Stored daily sums would need it too, and would leave 140 ms.
 The cure is a guess that holds for other dates, which was not built. On hard disks the reads would count: a point takes 257, against the main job's 88. That was not timed, and popular series have second copies for it.
 
@@ -181,6 +181,7 @@ Reading is now a twentieth of a gateway's profile. The rest is three HTTP calls 
 
 The turnstile rested after each subscriber for as long as the loop's turn had taken. That turn also holds the other subscribers' requests, so the crowd took twice its CPU, with the loop idle for the rest.
 It now rests only for what a turn takes beyond 5 ms. Six idle cores gave 1.8 to 2.8 s before, and 32 gave 1.2 to 1.4 s after, so the change was not timed by itself.
+The same six cores later gave **4.0 to 5.1 s**, twice, with half as much CPU again, on a later commit and beside a load of 100 to 190. That is not traced.
 
 **It still misses 1 s.** The wait is now about a gateway's CPU: each of six has 333 subscribers, at 2.7 to 4.4 ms. The profile is flat, with aiohttp's writes, the log and the token's check at the top.
 What would close it is a third gateway a site, or the values inside the events, which saves one of the three calls.
