@@ -87,7 +87,7 @@ These ran for 12 s each at 49e28dec9, at 70% with second copies, on eight cores 
 | Dead | 0, 0.35, 0.70 | 0, 0.66, 1.62 | 0, 0.14, 0.34 | **0, 0.19, 0.46** |
 | Paused | 0, 0.66, 1.00 | **0.4%, 1.68, 2.40** | 0, 0.17, 0.26 | 0, 0.17, 0.46 |
 | Slow | 0, 0.28, 0.87 | 0, 0.55, 1.54 | 0, 0.13, 0.32 | 0, 0.17, 0.32 |
-| Two slow | 0, 0.35, 0.71 | **8.8%, 3.57, 4.99** | **0, 0.40, 0.63** |  |
+| Two slow | 0, 0.35, 0.71 | **8.8%, 3.57, 4.99** | **0, 0.40, 0.63** | **0, 0.93, 1.07** |
 | From 2 s after an overload | 0, 0.19, 0.42 | **12.2%, 1.60, 2.33** | | |
 | Goodput in it | 119% | 91% | | |
 
