@@ -180,8 +180,9 @@ The joint request begins after its members have arrived, and takes its own snaps
 Reading is now a twentieth of a gateway's profile. The rest is three HTTP calls for each subscriber: to hear, to ask, and to wait again.
 
 The turnstile rested after each subscriber for as long as the loop's turn had taken. That turn also holds the other subscribers' requests, so the crowd took twice its CPU, with the loop idle for the rest.
-It now rests only for what a turn takes beyond 5 ms. Six idle cores gave 1.8 to 2.8 s before, and 32 gave 1.2 to 1.4 s after, so the change was not timed by itself.
-The same six cores later gave **4.0 to 5.1 s**, twice, with half as much CPU again, on a later commit and beside a load of 100 to 190. That is not traced.
+The rest was therefore cut to what a turn takes beyond 5 ms. 32 idle cores then gave 1.2 to 1.4 s, but the full rest was not timed there.
+**On six cores the shorter rest seems to do harm.** The full rest gave 1.8 to 2.8 s and 2.2 to 2.9 s, and the shorter one 4.5 to 5.0, 4.0 to 5.1 and 4.7 to 6.7 s, with half as much CPU again or more.
+The machine's other load differed between those runs, and the cause is not traced. A guess is that a loop without rests lags, so that its clients are sent on to other gateways.
 
 **It still misses 1 s.** The wait is now about a gateway's CPU: each of six has 333 subscribers, at 2.7 to 4.4 ms. The profile is flat, with aiohttp's writes, the log and the token's check at the top.
 What would close it is a third gateway a site, or the values inside the events, which saves one of the three calls.
