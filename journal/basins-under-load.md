@@ -82,7 +82,7 @@ Of the slowest 32 points, 16 before and 17 after were last because of the link o
 
 | Change | What it gains by itself |
 | --- | --- |
-| **The generator checks after the run.** It keeps 128-bit digests of each answer's values, times and cells, and then works out the right ones | A check took 6.9 ms of a point's 12.5, and 108 of a small basin's 173. It held the GIL while other requests of its process were being timed. The generators' CPU during a run halved. This makes the measurement truer, and no user's request quicker. [A test of it](basins-under-load/wrong-answers-in-a-mix.patch) passes, and is yet to be added |
+| **The generator checks after the run.** It keeps 128-bit digests of each answer's values, times and cells, and then works out the right ones | A check took 6.9 ms of a point's 12.5, and 108 of a small basin's 173. It held the GIL while other requests of its process were being timed. The generators' CPU during a run halved. This makes the measurement truer, and no user's request quicker. A test shows that it still finds wrong answers |
 | The generator freezes its heap before the start | One collection of it took 40 to 80 ms |
 | **A node copies a cube's steps by vectors.** The compiler had kept the loop scalar for 32 bits, since a store might have changed the index | That loop was 10% of the nodes' samples for full basins, and about 7% for small ones |
 | **A long answer's batches are 8 MB, not 4, and go in sections.** A first batch may also take the other twelve connections when those are less busy | By the sizes, a full basin has 21 batches where it had 36. The loops' time went from 0.87 and 1.08 of the client's unchanged reader to between 0.72 and 0.85 in six runs. The gateways' CPU in all did not measurably fall |

@@ -55,6 +55,14 @@ def test_a_wrong_answer_fails_the_command(cluster, run_cli, tmp_path):
     assert "5 wrong" in done.stdout
 
 
+def test_a_mix_finds_its_wrong_answers_once_it_is_over(cluster, run_cli, bench, tmp_path):
+    run_cli("bench", "prepare", tmp_path, *SHAPE, "--seed", "1")
+    options = ("--rate", "20000", "--seconds", "1", "--seed", "1", "--oracle", tmp_path)
+    options += ("--share", "point=1", "--running", "0", "--cache", "warm")
+    waits = bench("mix", cluster.folder, *options, check=False)["waits"]["point"]
+    assert waits["misses"] == {"wrong": waits["requests"]}
+
+
 def test_two_generators_and_their_side_load_merge_into_one_report(cluster, bench, tmp_path):
     def generate(number):
         return bench(
