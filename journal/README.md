@@ -223,6 +223,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The time after the one call](time-after-one-call.md) | Again 63 machines, with the builds in turn: at 500,000 an hour 0.02 to 7.7% are refused, where 4.7 and 9.2% were. Small stripes without aprons still cost most points a second call |
 | [After tracks and second copies](time-after-tracks.md) | The third table on 63 machines: no refusals at 500,000 an hour, a paused machine, and 1,000,000 an hour |
 | [What gives first](what-gives-first.md) | The gateways' event loops at 1,000,000 an hour, beside plain TCP on the same machines |
+| [Several gateways on each machine](more-loops.md) | The table with noticeboards and crews: no refusal at 500,000 an hour, a lost machine, and why more loops gain nothing |
 | [Where a step waits](where-a-step-waits.md) | Seven hand-offs in a row, a distant commit for a shared run, and five round trips for a run's first step |
 | [Going round a disk by its wait](going-round-by-waits.md) | Only a gateway goes round a disk, by comparing waits, within a budget. It **replaces** [one slow machine](one-slow-machine.md) |
 | [One rule of admission](one-admission-rule.md) | Each queue refuses by what it has just served. It **replaces** [overload](overload.md), [admission by work](admission-by-work-done-here.md) and [refusing only the excess](refusing-only-the-excess.md) |

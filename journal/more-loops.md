@@ -20,7 +20,7 @@ The layout and the commands are those of [the trial before](what-gives-first.md#
 Generators now [check their answers after the run](basins-under-load.md). A refusal counts as an endless wait. Runs lasted 30 s, or 40 in runs 5, 11 and 13. `LOOPS=3` gave each machine three gateways.
 
 There were three lakes, for runs 1 and 2, 3 to 5, and 6 to 13. **The third read 10 to 14 MB for a point, and the others 5,** for a reason that [we have not traced](bugs/4001-seals-fail-at-a-sound-site.md). So it cannot be held against the others.
-In runs 9 and 10 the first generator was late, so no simulation ran and a twelfth of the load was missing. Run 12 is their repeat. None is left out.
+In runs 9 and 10 the first generator was late, so no simulation ran and part of the load was missing. Run 12 is their repeat. None is left out.
 
 | Run | Machines x gateways, at each site | An hour | Refused | p50, s: point, small, full | p99 |
 | --- | --- | --- | --- | --- | --- |
@@ -66,9 +66,9 @@ Each run's file has the basins, what the nodes' time went on, and why the slowes
 ## What stands in the way
 
 1. **The p99 is set by the slowest VMs.** In runs 6 to 8, some gateway's machine always lost two of its four cores. A plain fetch of 200 kB from a gateway's machine had a p99 of 12 to 123 ms, depending on the pair, and a plain call to a node up to 83. A point needs both, the link's 60 ms, and several turns of three sites' loops.
-   The lake's p99 is still over twice what those add up to. [On one quiet machine](basins-under-load.md) with the same links, the table holds.
-2. **A gateway's loop still costs too much here:** 41 ms a request with four gateways, where it was 50. Its heartbeats and other chores take about 0.1 of a core with no request at all, and each further gateway pays that again.
+   The lake's p99 is still about twice what those add up to. [On one quiet machine](basins-under-load.md) with the same links, the table holds.
+2. **A gateway's loop still costs too much here:** 41 ms a request with four gateways, where it was 50. Its heartbeats and other chores take about 0.08 of a core with no request at all, and each further gateway pays that again.
 3. **The tunnels take as much CPU as the gateways.** That is why more gateways on four cores do not help. A machine with its own network card might gain from them, which we could not try.
 4. At 1,000,000 an hour the typical loop is two thirds busy, and one that loses cores to its host overflows. We did not trace why its clients were not passed on to the others in time. 7ea57c4a changed that rule afterwards, and has not run on separate machines.
 
-The serial writers now keep up at 500,000 an hour with six gateways: a step's median was 0.12 to 0.19 s from when it was due, where it had been 4.8. They fell 6 s behind in run 13, and 9 to 25 s at 1,000,000.
+The serial writers now keep up at 500,000 an hour with six gateways: a step's median was 0.12 to 0.19 s from when it was due, where it had been 4.8. That median was 6 s in run 13, and 9 to 25 s in the whole runs at 1,000,000.
