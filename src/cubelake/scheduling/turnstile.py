@@ -1,11 +1,10 @@
-"""Lets a crowd onto the event loop one at a time, so that others never wait for all of it."""
+"""Lets a crowd onto the event loop one at a time, so that it takes at most half of it."""
 
 import asyncio
 
 from cubelake.scheduling.fair_queue import FairQueue
 
 LONGEST_REST = 1.0  # A longer turn is likely one in which the process was paused.
-SHORT_TURN = 0.005  # Others lose little by waiting for one, so it needs no rest.
 
 
 class Turnstile:
@@ -13,15 +12,15 @@ class Turnstile:
         self._line = FairQueue(1)
 
     async def enter(self, subject: str = "") -> None:
-        """The next waits until the caller has yielded, and after a long turn as long again."""
+        """The next waits until the caller has yielded, and then for as long again."""
         turn, loop = self._line.turn(subject), asyncio.get_running_loop()
         try:
             await turn.wait()
         finally:
             if turn.started:
-                due = loop.time() + SHORT_TURN
+                began = loop.time()
                 loop.call_soon(
-                    lambda: loop.call_later(max(0, min(loop.time() - due, LONGEST_REST)), turn.end)
+                    lambda: loop.call_later(min(loop.time() - began, LONGEST_REST), turn.end)
                 )
             else:
                 turn.end()
