@@ -183,6 +183,7 @@ The turnstile rested after each subscriber for as long as the loop's turn had ta
 The rest was therefore cut to what a turn takes beyond 5 ms. 32 idle cores then gave 1.2 to 1.4 s, but the full rest was not timed there.
 **On six cores the shorter rest seems to do harm.** The full rest gave 1.8 to 2.8 s and 2.2 to 2.9 s, and the shorter one 4.5 to 5.0, 4.0 to 5.1 and 4.7 to 6.7 s, with half as much CPU again or more.
 The machine's other load differed between those runs, and the cause is not traced. A guess is that a loop without rests lags, so that its clients are sent on to other gateways.
+So the full rest is back, and the shorter one is [a patch](hard-traffic/shorter-rest.patch). The idle machine's figures for bystanders and subscribers were taken with the shorter one, and have not been taken again.
 
 **It still misses 1 s.** The wait is now about a gateway's CPU: each of six has 333 subscribers, at 2.7 to 4.4 ms. The profile is flat, with aiohttp's writes, the log and the token's check at the top.
 What would close it is a third gateway a site, or the values inside the events, which saves one of the three calls.
